@@ -9,3 +9,5 @@
 **Fix.** The server goes back by `ago_s`, if need be into an earlier take that the ticket names.
 
 **Test.** `a_note_without_a_take_is_pinned_to_when_it_was_begun_even_in_an_earlier_visit`.
+
+**The first fix** counted back from the newest frame even if the camera had stopped, so a closing note was as early as it took to type. An independent test found that (crack-1). A take that is not live now goes by its date, as `a_note_on_a_take_that_has_stopped_goes_back_from_now_and_not_from_its_last_frame` shows.

@@ -27,18 +27,19 @@ pub async fn moment(
     book: &Notebook,
     (now_ms, ago_s): (u64, f64),
 ) -> Answer<(TakeId, f64)> {
-    let present = newest_frame(asker, book, now_ms).await?;
-    let Some(seat) = &asker.rights.seat else { return Ok(present) };
+    let (take, at_s, is_live) = newest_frame(asker, book, now_ms).await?;
+    let Some(seat) = &asker.rights.seat else { return Ok((take, at_s)) };
     let span = |&take: &TakeId| {
         let manifest = book.takes.get(&take).map(|it| &it.manifest);
         let began_ms = manifest.map_or(take.0, |it| it.captured_ms().start);
         let length_s = manifest.map_or(f64::MAX, |it| f64::from(it.settled) / it.take.fps);
         Span { take, began_s: (began_ms as f64 - now_ms as f64) / 1000.0, length_s }
     };
-    // A take whose clock has stood still has fewer seconds than have passed.
-    let had_begun = book.takes.contains_key(&present.0) && span(&present.0).began_s <= -ago_s;
-    let earlier = seat.shown().iter().filter(|&&it| it != present.0 && !had_begun).map(span);
-    Ok(go_back(present, ago_s, &Vec::from_iter(earlier)))
+    let present = Span { length_s: at_s, ..span(&take) };
+    // A take that has stood still has fewer seconds than have passed. Only its camera dates an unrecorded one.
+    let had_begun = (book.takes.contains_key(&take) || !is_live) && present.began_s <= -ago_s;
+    let earlier = seat.shown().iter().filter(|&&it| it != take && !had_begun).map(span);
+    Ok(go_back((&present, is_live), ago_s, &Vec::from_iter(earlier)))
 }
 
 /// A take, with its start in seconds from now.
@@ -48,17 +49,27 @@ struct Span {
     length_s: f64,
 }
 
-/// The moment some seconds before the present one. It may be in an `earlier` take, of which the oldest is first.
-fn go_back((take, at_s): (TakeId, f64), ago_s: f64, earlier: &[Span]) -> (TakeId, f64) {
-    let then = earlier.iter().rfind(|it| it.began_s <= -ago_s).or(earlier.first());
-    match then.filter(|_| ago_s > at_s + START_SLACK_S) {
-        Some(it) => (it.take, (-ago_s - it.began_s).clamp(0.0, it.length_s)),
-        None => (take, (at_s - ago_s).max(0.0)),
+impl Span {
+    /// Where it was some seconds ago, by the dates.
+    fn at_s(&self, ago_s: f64) -> f64 {
+        (-ago_s - self.began_s).min(self.length_s).max(0.0)
     }
 }
 
-/// The take that an asker calls the present one, and the seconds from its start to its newest frame.
-async fn newest_frame(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(TakeId, f64)> {
+/// The moment some seconds ago, which may be in an `earlier` take, of which the oldest is first. The present take's
+/// newest frame is of this moment only if it `is_live`.
+fn go_back((present, is_live): (&Span, bool), ago_s: f64, earlier: &[Span]) -> (TakeId, f64) {
+    let then = earlier.iter().rfind(|it| it.began_s <= -ago_s).or(earlier.first());
+    let least_s = if is_live { 0.0 } else { present.at_s(ago_s) };
+    match then.filter(|_| ago_s > present.length_s + START_SLACK_S) {
+        Some(it) => (it.take, it.at_s(ago_s)),
+        None => (present.take, least_s.max(present.length_s - ago_s)),
+    }
+}
+
+/// The take that an asker calls the present one, the seconds from its start to its newest frame, and whether frames
+/// are coming.
+async fn newest_frame(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(TakeId, f64, bool)> {
     let open = book.takes.values().filter(|it| !it.manifest.is_closed()).max_by_key(|it| it.rank);
     let holders = open.map(|it| it.manifest.holders.clone()).unwrap_or_default();
     let live = ask_homes(&asker.site.cluster, &asker.call, holders).await?;
@@ -73,7 +84,8 @@ async fn newest_frame(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(Ta
         }
     };
     let take = take.ok_or(conflict("nothing is being recorded: give take and at_s"))?;
-    let sent_s = live.filter(|it| it.take == take).and_then(|it| it.at_s);
+    let live = live.filter(|it| it.take == take);
+    let (is_live, sent_s) = live.map_or((false, None), |it| (it.is_live, it.at_s));
     let manifest = book.takes.get(&take).map(|it| &it.manifest);
     let saved_s = manifest.map(|it| f64::from(it.saved.end().saturating_sub(1)) / it.take.fps);
     let at_s = match manifest.filter(|it| it.is_ended_by_camera()) {
@@ -81,7 +93,7 @@ async fn newest_frame(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(Ta
         None => sent_s.into_iter().chain(saved_s).reduce(f64::max),
     };
     // A take's number is its date.
-    Ok((take, at_s.unwrap_or(now_ms.saturating_sub(take.0) as f64 / 1000.0)))
+    Ok((take, at_s.unwrap_or(now_ms.saturating_sub(take.0) as f64 / 1000.0), is_live))
 }
 
 /// The answer of the home that has the newest frame. It asks the relays by which the call is found, any `others`, and
@@ -128,12 +140,20 @@ mod tests {
 
     #[test]
     fn a_note_without_a_take_is_pinned_to_when_it_was_begun_even_in_an_earlier_visit() {
-        let span = |take, began_s| Span { take: TakeId(take), began_s, length_s: 50.0 };
-        let (present, earlier) = ((TakeId(3), 20.0), [span(1, -400.0), span(2, -100.0)]);
+        let span = |take, began_s, length_s| Span { take: TakeId(take), began_s, length_s };
+        let (present, earlier) =
+            (span(3, -20.0, 20.0), [span(1, -400.0, 50.0), span(2, -100.0, 50.0)]);
         let moments =
-            [0.0, 15.0, 30.0, 70.0, 390.0, 500.0].map(|it| go_back(present, it, &earlier));
+            [0.0, 15.0, 30.0, 70.0, 390.0, 500.0].map(|it| go_back((&present, true), it, &earlier));
         let expected = [(3, 20.0), (3, 5.0), (2, 50.0), (2, 30.0), (1, 10.0), (1, 0.0)];
         assert_eq!(moments, expected.map(|(take, at_s)| (TakeId(take), at_s)));
-        assert_eq!(go_back(present, 30.0, &[]), (TakeId(3), 0.0));
+        assert_eq!(go_back((&present, true), 30.0, &[]), (TakeId(3), 0.0));
+    }
+
+    #[test]
+    fn a_note_on_a_take_that_has_stopped_goes_back_from_now_and_not_from_its_last_frame() {
+        let stopped = Span { take: TakeId(1), began_s: -40.0, length_s: 20.0 };
+        let moments = [0.0, 15.0, 22.0].map(|it| go_back((&stopped, false), it, &[]).1);
+        assert_eq!(moments, [20.0, 20.0, 18.0]);
     }
 }
