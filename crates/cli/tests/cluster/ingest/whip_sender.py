@@ -1,4 +1,7 @@
-"""Sends a pattern and a tone by WHIP until its input ends: whip_sender.py URL KEY CODEC CERTIFICATE."""
+"""Usage: whip_sender.py URL KEY CODEC CERTIFICATE
+
+Sends a pattern and a tone by WHIP until its input ends.
+"""
 
 import asyncio
 import sys
