@@ -123,7 +123,8 @@ impl CallRouter {
             Message::Homes(homes) if is_over(homes.take.id) => {
                 let now_ms = cx.shard.config.authority.now().ms();
                 // A camera erases what began after that date, so the call must not have been opened since.
-                let is_upheld = self.keeper.has_read_since(source.checked_since);
+                let since = source.checked_since;
+                let is_upheld = self.keeper.is_end_upheld(&self.call, since, cx);
                 let ended_ms = self.keeper.decisions.ended_ms().filter(|_| is_upheld);
                 let ago_ms = ended_ms.map(|it| now_ms.saturating_sub(it));
                 let ended_ago_ms = ago_ms.map(|it| it.try_into().unwrap_or(u32::MAX));

@@ -130,3 +130,31 @@ fn a_relay_dates_an_end_for_a_camera_only_if_the_catalog_has_just_upheld_it() {
         assert_eq!(refusal(&mut world).unwrap().ended_ago_ms.is_some(), hears_catalog);
     }
 }
+
+#[test]
+fn without_the_catalog_a_relay_dates_an_end_that_its_copy_has_unless_it_hears_no_other() {
+    for is_alone in [false, true] {
+        let mut world = World::new(3, 1000.0);
+        assert!(!order(&mut world, 0, Some(Order::End)).pending);
+        world.run(10_000);
+        *world.keys.kept.lock().unwrap() = stored(&world).lasting();
+        let mut world = world.without_catalog();
+        world.is_cut = Box::new(move |_, _| is_alone);
+        assert_eq!(refusal(&mut world).unwrap().ended_ago_ms.is_some(), !is_alone);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the camera is told to erase its start")]
+fn known_issue_relays_that_are_cut_off_together_date_an_end_that_has_been_undone() {
+    let mut world = World::new(4, 1000.0);
+    assert!(!order(&mut world, 0, Some(Order::End)).pending);
+    world.run(10_000);
+    *world.keys.kept.lock().unwrap() = stored(&world).lasting();
+    world.island = vec![RelayId(3)];
+    world.catalog.cut_off = (0..3).map(RelayId).collect();
+    assert!(!order(&mut world, 3, Some(Order::Open)).ended);
+    world.run(10_000);
+    let ended_ago_ms = refusal(&mut world).and_then(|it| it.ended_ago_ms);
+    assert_eq!(ended_ago_ms, None, "the camera is told to erase its start");
+}

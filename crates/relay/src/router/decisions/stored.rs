@@ -189,9 +189,13 @@ impl DecisionKeeper {
             && now - since < params().briefing_timeout * 0.5
     }
 
-    /// Whether the catalog has answered a request that was made since then.
-    pub fn has_read_since(&self, since: Time) -> bool {
-        self.hears_catalog() && self.stored.answers >= Some(since)
+    /// Whether the call is known to be still ended. Either the catalog has answered a request that was made since
+    /// then, or this node's copy has the end and it hears other relays, which would have told it of an opening.
+    pub fn is_end_upheld(&self, call: &Call, since: Time, cx: &Context<'_>) -> bool {
+        let kept = || cx.shard.config.authority.kept_decisions(&call.name);
+        let is_in_touch = call.links.hears(cx.now) || cx.shard.members.len() == 1;
+        (self.hears_catalog() && self.stored.answers >= Some(since))
+            || (is_in_touch && kept().is_some_and(|it| it.is_ended()))
     }
 
     /// Whether the catalog answered the last request.
