@@ -9,3 +9,6 @@
 **Fix.** A new disk commits nothing until an older one has remembered the catalog with it. [The options](../cures-for-short-reads.md#relays-that-joined-unseen) say what that costs and leaves.
 
 **Test.** `new_disks_confirm_nothing_until_an_older_one_has_run_beside_them_or_those_are_given_up`, `a_disk_that_dies_as_the_first_frame_of_new_ones_is_confirmed_can_tell_an_older_copy`.
+
+**What the fix missed.** A new disk under an old number did not wait, since it took its predecessor's record for its own past (an independent test of this fix, tear-2). It now goes by whether its folder was empty.
+The test is `new_disks_under_old_numbers_wait_for_an_older_one_too`.

@@ -62,7 +62,8 @@ impl Registration {
         self.wanted.testimony =
             view.roster.first_testimony(self.relay, self.wanted.disk, has_served);
         let own = view.roster.get(self.relay).filter(|it| it.disk == self.wanted.disk);
-        let is_new = self.wanted.disk.is_some() && !has_served && epoch.is_ready;
+        // A blank disk seems to have served once it has read the record of its relay's former disk.
+        let is_new = self.wanted.disk.is_some() && (is_blank || !has_served) && epoch.is_ready;
         self.wanted.is_unnoted = own.map_or(is_new, |it| it.is_unnoted);
         self.has_joined = true;
         if has_takes && inventory.fingerprint().whole() != view.memory.fingerprint && !is_blank {

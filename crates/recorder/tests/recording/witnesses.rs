@@ -253,6 +253,19 @@ fn new_disks_confirm_nothing_until_an_older_one_has_run_beside_them_or_those_are
 }
 
 #[test]
+fn new_disks_under_old_numbers_wait_for_an_older_one_too() {
+    let mut site = Site::new(4);
+    site.record(3.0);
+    (2..4).for_each(|relay| site.kill(relay));
+    site.replace_disks(&[0, 1]);
+    site.begin_call("yard".parse().unwrap(), &[0, 1]);
+    site.run(10.0);
+    assert!(site.saved().is_empty(), "frames are confirmed unseen");
+    site.start(2);
+    assert_eq!(site.record(5.0), (0..site.frames).into());
+}
+
+#[test]
 fn a_disk_that_dies_as_the_first_frame_of_new_ones_is_confirmed_can_tell_an_older_copy() {
     let mut site = without_first_relays(ArchiveMode::Off);
     let (copy, first) = (site.store.clone(), site.members.clone());
