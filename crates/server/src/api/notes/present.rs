@@ -36,9 +36,7 @@ pub async fn moment(
         Span { take, began_s: (began_ms as f64 - now_ms as f64) / 1000.0, length_s }
     };
     let present = Span { length_s: at_s, ..span(&take) };
-    // A take that has stood still has fewer seconds than have passed. Only its camera dates an unrecorded one.
-    let had_begun = (book.takes.contains_key(&take) || !is_live) && present.began_s <= -ago_s;
-    let earlier = seat.shown().iter().filter(|&&it| it != take && !had_begun).map(span);
+    let earlier = seat.shown().iter().filter(|&&it| it != take).map(span);
     Ok(go_back((&present, is_live), ago_s, &Vec::from_iter(earlier)))
 }
 
@@ -61,7 +59,9 @@ impl Span {
 fn go_back((present, is_live): (&Span, bool), ago_s: f64, earlier: &[Span]) -> (TakeId, f64) {
     let then = earlier.iter().rfind(|it| it.began_s <= -ago_s).or(earlier.first());
     let least_s = if is_live { 0.0 } else { present.at_s(ago_s) };
-    match then.filter(|_| ago_s > present.length_s + START_SLACK_S) {
+    // A take that has stood still has fewer seconds than have passed, and one with a wrong date may have more.
+    let had_begun = present.began_s <= -ago_s || ago_s <= present.length_s + START_SLACK_S;
+    match then.filter(|_| !had_begun) {
         Some(it) => (it.take, it.at_s(ago_s)),
         None => (present.take, least_s.max(present.length_s - ago_s)),
     }
@@ -155,5 +155,14 @@ mod tests {
         let stopped = Span { take: TakeId(1), began_s: -40.0, length_s: 20.0 };
         let moments = [0.0, 15.0, 22.0].map(|it| go_back((&stopped, false), it, &[]).1);
         assert_eq!(moments, [20.0, 20.0, 18.0]);
+    }
+
+    #[test]
+    fn a_stall_sends_no_note_to_an_earlier_take() {
+        let stalled = Span { take: TakeId(2), began_s: -18.0, length_s: 6.0 };
+        let earlier = [Span { take: TakeId(1), began_s: -100.0, length_s: 50.0 }];
+        for is_live in [false, true] {
+            assert_eq!(go_back((&stalled, is_live), 15.0, &earlier).0, TakeId(2));
+        }
     }
 }
