@@ -12,7 +12,7 @@ All relays stop just after a call's end, and start on a new catalog. Either thei
 | Drop all that is open | The call is never billed | Right |
 | Bill what the ledger's copy has, and say `may_be_short` | Usage is lost if the copies lacked reports, as in [any move of the catalog during a call](bugs/a-move-of-the-catalog-lost-usage.md) | [A second bill in part](bugs/backups-of-every-folder-bill-a-call-again.md) |
 | Have a drain wait until the copies have its reports | Right, if a keeper and two copies outlast the wait. Every drain takes seconds longer | A second bill of all that was open |
-| **Repeat the reports only from the very files that a relay sealed as it stopped** | Right, unless the relay was killed | A second bill in part for copies of the files, and in full for snapshots of all disks |
+| **Repeat the reports only from the very files that a relay sealed as it stopped** | Right, unless the relay was killed or its machine rebooted | A second bill in part. It is in full, and does not say `may_be_short`, if all disks are rolled back without a reboot |
 
 The first guess was that nothing tells a folder from its backup. Its files' inodes and times of change do, unless the whole disk is put back. A killed relay leaves no seal. Sealing each write would cover that, but snapshots of running machines would then pass too.
 

@@ -66,3 +66,12 @@ fn a_seat_reads_nothing_of_another_recording_that_it_has_been_shown() {
     let reads = [3, 4, 5].map(|it| rights.may_read(&note("bob", 100), TakeId(it), &place_of));
     assert_eq!(reads, [false, true, true]);
 }
+
+#[test]
+fn a_stranger_has_nothing_of_the_takes_whose_tickets_a_finish_has_voided() {
+    let room = Decisions::voiding_tickets_of(Decisions::default().run().finish_of(TakeId(4)));
+    let call = LiveCall { room, takes: [3, 4, 5].map(TakeId).into(), since_ms: 0 };
+    let rights = rights(&[5], &call);
+    assert_eq!(readable(&rights, &note("bob", 100)), [5]);
+    assert!(rights.check_take(TakeId(4), UNRECORDED).is_err());
+}

@@ -1,13 +1,15 @@
 //! Tells the folder that a relay has left when it was stopped in order from a copy of that folder.
 //!
 //! No copy of a file has its inode and the time of its last change, so the seal names those. A snapshot of the whole
-//! disk has both, and passes for the folder.
+//! disk has both, so it also names the machine's boot. Only a disk that is rolled back without a reboot passes for the folder.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use crate::data;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// Vouches for a file until that is written again.
 pub fn put_on(file: &Path) -> io::Result<()> {
@@ -31,5 +33,24 @@ fn seal_of(file: &Path) -> PathBuf {
 
 fn identity(file: &Path) -> io::Result<String> {
     let it = fs::metadata(file)?;
-    Ok(format!("{} {}.{:09}\n", it.ino(), it.ctime(), it.ctime_nsec()))
+    let boot = fs::read_to_string(BOOT_ID).unwrap_or_default();
+    Ok(format!("{} {}.{:09} {boot}", it.ino(), it.ctime(), it.ctime_nsec()))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seal_from_another_boot_is_void() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("seen.json");
+        fs::write(&file, "{}").unwrap();
+        put_on(&file).unwrap();
+        assert!(is_on(&file));
+        let [sealed, boot] =
+            [seal_of(&file), BOOT_ID.into()].map(|it| fs::read_to_string(it).unwrap());
+        fs::write(seal_of(&file), sealed.replace(boot.trim(), "another")).unwrap();
+        assert!(!is_on(&file));
+    }
 }

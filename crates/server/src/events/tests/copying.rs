@@ -7,6 +7,7 @@ use std::process::Command;
 
 use super::cluster::{Call, Cluster, Fault};
 use super::*;
+use crate::events::seal;
 
 const SEEDS: u64 = 100;
 
@@ -153,7 +154,11 @@ async fn each_fact_is_told_once_though_the_catalog_is_lost_again_while_it_is_ref
 }
 
 /// Loses the catalog twice, and restarts relays in between. The last does so some seconds before the second loss.
-async fn lose_twice(seed: u64, pause_s: std::ops::Range<u64>) -> Cluster {
+async fn lose_twice(
+    seed: u64,
+    pause_s: std::ops::Range<u64>,
+    restart: fn(&mut Cluster, usize),
+) -> Cluster {
     let (mut cluster, mut rng) =
         (filming(seed, 1 + seed as usize % 3), fastrand::Rng::with_seed(seed));
     // More are sent during the rebuild than a relay keeps of those that the copies have.
@@ -163,7 +168,8 @@ async fn lose_twice(seed: u64, pause_s: std::ops::Range<u64>) -> Cluster {
     cluster.suffer(Fault::Lose(None), 3).await;
     for _ in 0..rng.u8(1..6) {
         cluster.run(rng.u64(1..12)).await;
-        cluster.restart(rng.usize(..cluster.size()));
+        let relay = rng.usize(..cluster.size());
+        restart(&mut cluster, relay);
     }
     cluster.run(rng.u64(pause_s)).await;
     cluster.suffer(Fault::Lose(None), 3).await;
@@ -175,10 +181,53 @@ async fn lose_twice(seed: u64, pause_s: std::ops::Range<u64>) -> Cluster {
 #[tokio::test(start_paused = true)]
 async fn no_usage_is_lost_if_the_catalog_is_lost_again_just_after_a_restart() {
     for seed in 0..40 {
-        let cluster = lose_twice(seed, 0..2).await;
+        let cluster = lose_twice(seed, 0..2, Cluster::restart).await;
         let (events, may_be_short) = cluster.read_all().await.unwrap();
         assert_eq!((bill(&events)[2], may_be_short), (cluster.owed()[2], false), "seed {seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "usage is lost")]
+async fn known_issue_usage_is_lost_if_the_catalog_is_lost_again_just_after_a_crash() {
+    let crash = |cluster: &mut Cluster, relay| {
+        cluster.kill(relay);
+        cluster.start_all();
+    };
+    let mut short = 0;
+    for seed in 0..40 {
+        // A relay that has not reached the catalog since its crash cannot tell its folder from a backup.
+        let cluster = lose_twice(seed, 0..2, crash).await;
+        let (events, may_be_short) = cluster.read_all().await.unwrap();
+        let (bytes, owed) = (bill(&events)[2], cluster.owed()[2]);
+        assert!(bytes == owed || bytes < owed && may_be_short, "seed {seed}: {bytes} of {owed}");
+        short += usize::from(bytes < owed);
+    }
+    assert_eq!(short, 0, "usage is lost");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is billed again in silence")]
+async fn known_issue_a_rollback_of_every_disk_without_a_reboot_bills_a_call_again_in_silence() {
+    let mut cluster = filming(0, 3);
+    cluster.run(cluster.calls[0].during.end + 1).await;
+    let (folder, snapshot) =
+        (cluster.folder(0).parent().unwrap().to_owned(), tempfile::tempdir().unwrap());
+    (0..3).for_each(|relay| cluster.restart(relay));
+    copy(&folder, snapshot.path());
+    cluster.run(60).await;
+    for relay in 0..3 {
+        cluster.kill(relay);
+        fs::remove_dir_all(cluster.folder(relay)).unwrap();
+    }
+    copy(snapshot.path(), &folder);
+    // A snapshot keeps what the seals name.
+    (0..3).for_each(|it| seal::put_on(&cluster.folder(it).join("seen.json")).unwrap());
+    cluster.suffer(Fault::Lose(None), 5).await;
+    cluster.run(300).await;
+    let (_, may_be_short) = cluster.read_all().await.unwrap();
+    let is_billed_once = of_kind(&cluster.followed, "call.ended").len() == 1;
+    assert!(is_billed_once || may_be_short, "it is billed again in silence");
 }
 
 #[tokio::test(start_paused = true)]
@@ -195,7 +244,7 @@ async fn a_move_of_the_catalog_at_any_moment_of_a_call_changes_no_bill() {
 #[tokio::test(start_paused = true)]
 async fn no_usage_is_lost_though_relays_restart_between_two_losses_of_the_catalog() {
     for seed in 0..40 {
-        let cluster = lose_twice(seed, 2..7).await;
+        let cluster = lose_twice(seed, 2..7, Cluster::restart).await;
         let (events, may_be_short) = cluster.read_all().await.unwrap();
         let (bill, owed) = (bill(&events), cluster.owed());
         assert!(bill[2] == owed[2] && !may_be_short, "seed {seed}: {bill:?} {owed:?}");

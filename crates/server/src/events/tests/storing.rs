@@ -149,17 +149,19 @@ async fn a_relay_notices_that_the_catalog_has_lost_its_reports_even_after_a_rest
 
 #[tokio::test]
 async fn a_restored_folder_bills_nothing_again_to_a_catalog_that_was_lost() {
-    let (lost, empty, folder) = (Catalog::new(), Catalog::new(), tempfile::tempdir().unwrap());
-    let open = || Outbox::open(1, Some(folder.path().into()));
-    let first = open();
-    first.push(minutes_ago(&[]));
-    first.send(&lost.store).await.unwrap();
-    first.push(minutes_ago(&whole_call()));
-    first.keep().unwrap();
-    first.send(&lost.store).await.unwrap();
-    assert_eq!(types(&lost.fold(Closed(false)).await), USUAL);
-    open().send(&empty.store).await.unwrap();
-    assert!(empty.fold(Closed(false)).await.is_empty() && empty.may_be_short().await);
+    for keep in [Outbox::keep, Outbox::keep_all] {
+        let (lost, empty, folder) = (Catalog::new(), Catalog::new(), tempfile::tempdir().unwrap());
+        let open = || Outbox::open(1, Some(folder.path().into()));
+        let first = open();
+        first.push(minutes_ago(&[]));
+        first.send(&lost.store).await.unwrap();
+        first.push(minutes_ago(&whole_call()));
+        keep(&first).unwrap();
+        first.send(&lost.store).await.unwrap();
+        assert_eq!(types(&lost.fold(Closed(false)).await), USUAL);
+        open().send(&empty.store).await.unwrap();
+        assert!(empty.fold(Closed(false)).await.is_empty() && empty.may_be_short().await);
+    }
 }
 
 #[tokio::test]
