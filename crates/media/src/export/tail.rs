@@ -29,3 +29,33 @@ impl Tail {
         (1..=(PADDING_S * fps).ceil() as u64).contains(&self.stills)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_stills_that_last_no_longer_than_padding_may_be_left_out() {
+        for (fps, padding) in [(10.0, 1), (30.0, 2), (50.0, 3)] {
+            let mut tail = Tail::default();
+            // A picture of its own begins the count anew.
+            for _ in 0..2 {
+                tail.is_still = false;
+                assert!(!tail.extend(1, fps));
+                tail.is_still = true;
+                let held = (0..padding + 2).filter(|_| tail.extend(1, fps)).count();
+                assert_eq!(held, padding, "at {fps} frames/s");
+            }
+        }
+    }
+
+    #[test]
+    fn a_still_stays_held_if_the_takes_end_adds_no_frame() {
+        for (added, is_held) in [(0, true), (1, false)] {
+            let mut tail = Tail { is_still: true, ..Tail::default() };
+            assert!(tail.extend(1, 30.0));
+            tail.is_still = false;
+            assert_eq!(tail.extend(added, 30.0), is_held);
+        }
+    }
+}

@@ -55,6 +55,20 @@ fn a_note_on_the_present_is_pinned_to_the_newest_frame_however_little_is_saved()
 }
 
 #[test]
+fn the_present_of_notes_moves_on_while_saving_is_held_up_from_the_start() {
+    let service = Service::new();
+    service.ask(0, "POST calls", json!({ "name": "site" }));
+    let unconfirmed =
+        "--set camera.manifest_interval=900000ms --set camera.message_interval=900000ms";
+    let _camera = service.publish("site", &format!("--record {unconfirmed}"));
+    eventually("the present moves on", || {
+        std::thread::sleep(Duration::from_secs(1));
+        let (status, note) = service.retry(1, "POST calls/site/notes", &json!({ "text": "Crack" }));
+        status == 201 && note["at_s"].as_f64().unwrap() > 3.0
+    });
+}
+
+#[test]
 fn a_note_is_saved_in_the_region_of_its_recording() {
     let mut service = Service::new();
     let take = record(&service, "site");
