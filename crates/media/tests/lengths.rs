@@ -226,3 +226,15 @@ fn a_pipe_may_end_before_the_limit_that_its_writer_had_announced() {
         is_whole(record_piped(&folder.path().join("stream")), format);
     }
 }
+
+#[test]
+#[should_panic(expected = "a part passes for the whole")]
+fn known_issue_y4m_that_is_cut_within_a_picture_passes_for_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = write(folder.path(), "plain.y4m", &format!("{SOURCES} -an -pix_fmt yuv420p"));
+    is_whole(play_file(&path, ""), "y4m");
+    cut(&path, 0.61);
+    let (frames, ending) = play_file(&path, "");
+    assert!((30..40).contains(&frames), "it has {frames} frames");
+    assert!(ending.is_err(), "a part passes for the whole");
+}

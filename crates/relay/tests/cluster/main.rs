@@ -25,6 +25,7 @@ mod hostile_cameras;
 mod joins;
 mod keys;
 mod knocks;
+mod known_issues;
 mod large_ledgers;
 mod late_decisions;
 mod late_orders;

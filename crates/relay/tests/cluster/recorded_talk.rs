@@ -266,3 +266,16 @@ fn what_is_said_between_two_takes_reaches_the_second_with_its_times() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "speech under the mark is lost")]
+fn known_issue_the_last_talk_before_the_mark_falls_does_not_reach_the_next_tiler() {
+    let (mut world, first, guide) = call_with_guide(RecordMode::Top);
+    world.nodes[first] = Node::Dead;
+    let said = speak(&mut world, guide, 6000);
+    let second = add_camera(&mut world, 2, RecordMode::Top, "first");
+    world.run(1000);
+    let packets = recorded(&world, second);
+    assert_follows_mark(&packets, &said);
+    assert!(said[0].iter().all(|it| packets.contains(it)), "speech under the mark is lost");
+}

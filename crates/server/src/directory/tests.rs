@@ -236,3 +236,23 @@ fn a_catalog_that_is_put_back_gives_no_earlier_lock_at_any_node() {
         assert!(run(rooms::read_one(&stale, &name)).is_locked(), "{guide:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "an old handshake passes for new")]
+fn known_issue_a_handshake_from_before_the_calls_last_1024_can_be_repeated() {
+    let catalog = Catalog::new();
+    let (node, call) = (catalog.node(None), "hall".parse::<CallName>().unwrap());
+    let is_new = async |number: u32| {
+        let is_new_to_relay = node.remember_handshake(call.clone(), &number.to_string());
+        let is_new_to_catalog = node.claim_handshake(&call, &number.to_be_bytes()).await?;
+        io::Result::Ok(is_new_to_relay && is_new_to_catalog)
+    };
+    run(async {
+        for number in 0..=1024 {
+            assert!(is_new(number).await?);
+        }
+        assert!(!is_new(1).await?);
+        assert!(!is_new(0).await?, "an old handshake passes for new");
+        Ok(())
+    });
+}

@@ -5,6 +5,7 @@ mod copying;
 mod distance;
 mod finishing;
 mod load;
+mod losses;
 mod naming;
 mod outdated;
 mod storing;

@@ -52,3 +52,16 @@ async fn no_fault_of_a_far_catalog_bills_anything_twice_or_takes_back_an_event()
         assert_nothing_taken_back(&film(cluster, seed, of_catalog).await, seed).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the call's end is late")]
+async fn known_issue_events_are_late_while_the_catalog_is_over_half_a_second_away() {
+    let mut cluster = busy(2);
+    cluster.set_round_trip_ms(800, 800);
+    cluster.run(cluster.calls[0].during.end + 30).await;
+    let ends = of_kind(&cluster.followed, "call.ended").len();
+    cluster.set_round_trip_ms(0, 0);
+    cluster.run(720).await;
+    assert!(!of_kind(&cluster.followed, "call.ended").is_empty(), "it is never told");
+    assert_eq!(ends, 1, "the call's end is late");
+}

@@ -28,3 +28,23 @@ async fn an_added_id_does_not_change_it_even_after_a_loss_of_the_catalog() {
     cluster.run(20).await;
     assert_eq!(folder_name(&store).await.unwrap().unwrap(), "50");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the archived events are sought in another folder")]
+async fn known_issue_it_changes_if_a_cluster_with_several_ids_loses_its_catalog_and_every_copy() {
+    let mut cluster = filming(0, 3);
+    let (store, _) = cluster.connect(None);
+    restore(&store, &[9, 50]).await;
+    cluster.run(20).await;
+    restore(&store, &[9, 50, 1]).await;
+    assert_eq!(folder_name(&store).await.unwrap().unwrap(), "50");
+    for relay in 0..3 {
+        cluster.kill(relay);
+        std::fs::remove_dir_all(cluster.folder(relay).join("events")).unwrap();
+    }
+    cluster.suffer(Fault::Lose(None), 5).await;
+    restore(&store, &[9, 50, 1]).await;
+    cluster.run(20).await;
+    let name = folder_name(&store).await.unwrap().unwrap();
+    assert_eq!(name, "50", "the archived events are sought in another folder");
+}
