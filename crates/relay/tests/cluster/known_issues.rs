@@ -1,6 +1,6 @@
 //! Open bugs of access and of calls. Each test asserts the right behaviour, and is expected to fail.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -64,7 +64,7 @@ fn is_open_after_a_jump(jump_s: u64) -> bool {
     world.keys.date_s.store(70 + jump_s, Ordering::Relaxed);
     // A relay that starts has only the date by which to age what it has saved.
     for (_, saved_at) in world.disks.iter_mut().flatten().flat_map(|(_, disk)| disk.values_mut()) {
-        *saved_at = *saved_at - TimeDelta::secs(jump_s as f64);
+        *saved_at -= TimeDelta::secs(jump_s as f64);
     }
     restart(&mut world, &[0, 1]);
     world.add_camera(0, take(2));
@@ -267,4 +267,26 @@ fn level_beyond_a_split(record: RecordMode) -> Option<Level> {
 fn known_issue_viewers_of_a_recorded_call_have_only_the_low_level_beyond_a_split() {
     assert!(level_beyond_a_split(RecordMode::Off) > Some(Level::Low));
     assert!(level_beyond_a_split(RecordMode::Top) > Some(Level::Low), "it has only the low level");
+}
+
+#[test]
+#[should_panic(expected = "the order waits for the operator")]
+fn known_issue_an_order_stays_pending_at_witnesses_with_new_disks_while_a_relay_is_down() {
+    let mut world = World::new(3, 1000.0).with_disks();
+    let dead = RelayId(9);
+    let set_down = |world: &mut World, down: BTreeMap<_, _>| {
+        for relay in (0..3).map(RelayId) {
+            world.each_shard(relay, |_, shard, _| {
+                shard.set_roster(down.clone(), BTreeSet::new(), true);
+                shard.set_new_disk(true);
+            });
+        }
+    };
+    set_down(&mut world, [(dead, Default::default())].into());
+    assert!(order(&mut world, 2, Some(Order::Lock)).locked);
+    world.run(60_000);
+    let was_pending = order(&mut world, 2, None).pending;
+    set_down(&mut world, BTreeMap::new());
+    assert!(!order(&mut world, 2, None).pending, "giving the relay up does not help");
+    assert!(!was_pending, "the order waits for the operator");
 }

@@ -1,4 +1,4 @@
-//! What is still lost with the catalog. Each test asserts the right behaviour, and is expected to fail.
+//! What is still lost or held up when the catalog or relays fail. Each test asserts the right behaviour.
 
 use std::fs;
 
@@ -59,4 +59,18 @@ async fn known_issue_events_are_lost_in_silence_if_the_disks_of_their_two_copies
  {
     let (is_whole, may_be_short) = after_losing_two_copies("").await;
     assert!(is_whole || may_be_short, "the page is short in silence");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the bill waits for the operator")]
+async fn known_issue_no_event_is_published_while_one_relay_is_left() {
+    let mut cluster = filming(0, 2);
+    cluster.run(12).await;
+    cluster.kill(1);
+    cluster.run(600).await;
+    let bills = of_kind(&cluster.followed, "call.ended").len();
+    cluster.give_up(1);
+    cluster.run(10).await;
+    assert_eq!(of_kind(&cluster.followed, "call.ended").len(), 1, "it is never told");
+    assert_eq!(bills, 1, "the bill waits for the operator");
 }
