@@ -281,6 +281,24 @@ fn nobody_freezes_when_a_failure_follows_a_flood_of_cameras() {
     assert_overloads_pass(&[18, 30, 45, 84, 77_310_012]);
 }
 
+/// In each, cameras would be taken in rounds that end before their load shows.
+#[test]
+fn nobody_freezes_after_a_flood_of_cameras_whose_load_shows_late() {
+    assert_overloads_pass(&[400_092, 400_155, 400_410]);
+}
+
+#[test]
+#[should_panic(expected = "freeze")]
+fn known_issue_a_few_viewers_now_and_then_freeze_when_a_pause_follows_a_rush() {
+    assert_overloads_pass(&[400_001, 400_448]);
+}
+
+#[test]
+#[should_panic(expected = "unanswered")]
+fn known_issue_a_newcomer_in_a_rush_now_and_then_has_no_answer_for_five_seconds() {
+    assert_overloads_pass(&[300_183, 400_350, 400_497]);
+}
+
 /// In each, idle relays would let a crowd in at once, and then have no time for its standbys' handshakes.
 #[test]
 fn nobody_freezes_when_a_failure_follows_a_rush_on_slow_cores() {

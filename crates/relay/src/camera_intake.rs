@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 
 use panorelay_proto::units::{Time, TimeDelta};
 
-/// How long a camera's load takes to show.
-const ROUND: TimeDelta = TimeDelta::ms(500);
+/// How long a camera's load takes to show. Its links take several round trips, and its rate then has to rise.
+const ROUND: TimeDelta = TimeDelta::ms(1000);
 /// How many cameras a shard that has none takes in one round.
 const FIRST_CAMERAS: usize = 3;
 

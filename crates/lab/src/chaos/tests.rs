@@ -60,6 +60,15 @@ fn viewers_get_their_bytes_back_within_ten_seconds_of_a_deep_overload() {
     }
 }
 
+/// All relays restart on busy cores, and their recorders are still full ten seconds later.
+#[test]
+#[should_panic(expected = "still_unsaved")]
+fn known_issue_a_recording_now_and_then_still_pauses_ten_seconds_after_all_relays_restart() {
+    for seed in [400_129, 400_167].map(|it| FIRST_RECOVERY_SEED + it) {
+        assert_eq!(Trial::new(seed, None).run(None).unwrap().wrong, [""; 0], "seed {seed}");
+    }
+}
+
 /// If a silent edge gets all the patience that its relay had asked for, viewers freeze in about half of these trials.
 #[test]
 fn viewers_leave_a_relay_in_time_that_dies_among_overloaded_ones() {
