@@ -130,7 +130,8 @@ impl Update<'_> {
         // A note's deletion has an event, whose mark may have been lost along with the catalog.
         let may_be_untold = |it: &Manifest| {
             let since_ms = self.wall_clock_ms.saturating_sub(UNTOLD_MS);
-            it.call.is_notebook() && it.deleted_ms >= Some(since_ms)
+            // A tombstone without a date is later than its note.
+            it.call.is_notebook() && it.deleted_ms.or(it.heard_ms) >= Some(since_ms)
         };
         let needs_record = |Stored { manifest, frames, .. }: &&Stored| {
             !frames.is_empty()

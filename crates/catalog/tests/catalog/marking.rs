@@ -3,7 +3,7 @@
 use panorelay_catalog::ended::{self, Mark};
 use panorelay_catalog::liveness::{Liveness, LivenessReader};
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::Extent;
+use panorelay_proto::recording::{Extent, Manifest};
 use panorelay_store::Op;
 
 use crate::cluster::Cluster;
@@ -56,8 +56,8 @@ fn a_deletion_whose_mark_is_lost_with_the_store_is_marked_again() {
     }
 }
 
-#[test]
-fn a_notes_deletion_is_marked_again_though_the_archive_has_its_tombstone() {
+/// Deletes a note, lets `age` change every copy of its tombstone, and loses the catalog.
+fn assert_deletion_is_marked_again(age: impl Fn(&mut Manifest)) {
     let mut cluster = Cluster::unstarted("aaa", true);
     cluster.run(1.0);
     let mut take = cluster.record("hall@notes", [0, 1]);
@@ -71,10 +71,28 @@ fn a_notes_deletion_is_marked_again_though_the_archive_has_its_tombstone() {
     for stored in cluster.relays.iter_mut().flat_map(|it| it.disk.takes.values_mut()) {
         stored.manifest.merge(&tombstone);
         stored.frames = Default::default();
+        age(&mut stored.manifest);
     }
+    cluster.archive.as_mut().unwrap().values_mut().for_each(age);
     cluster.lose_store();
     let marked = marks_after(&mut cluster, 30.0).into_iter().map(|it| (it.call, it.take));
-    assert_eq!(Vec::from_iter(marked), [(take.call, take.take.id)]);
+    assert_eq!(Vec::from_iter(marked), [(take.call, take.take.id)], "the marks differ");
+}
+
+#[test]
+fn a_notes_deletion_is_marked_again_though_the_archive_has_its_tombstone() {
+    assert_deletion_is_marked_again(|_| {});
+}
+
+#[test]
+fn an_undated_deletion_of_a_recent_note_is_marked_again() {
+    assert_deletion_is_marked_again(|it| it.heard_ms = it.deleted_ms.take());
+}
+
+#[test]
+#[should_panic(expected = "the marks differ")]
+fn known_issue_an_undated_deletion_of_an_old_note_is_not_marked_again() {
+    assert_deletion_is_marked_again(|it| (it.heard_ms, it.deleted_ms) = (None, None));
 }
 
 #[test]
