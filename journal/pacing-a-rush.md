@@ -38,7 +38,7 @@ The last new standby still took the whole 3 s that were watched.
 
 ## Cameras
 
-A shard takes three new cameras in its first 500 ms, and then as many again as it has ([`camera_intake.rs`](../crates/relay/src/camera_intake.rs)). Cameras that are running are never held back.
+A shard takes three new cameras in its first round, at first of 500 ms, and then as many again as it has ([`camera_intake.rs`](../crates/relay/src/camera_intake.rs)). Cameras that are running are never held back.
 
 | 60 floods | Cameras with a home at the failure | Trials that failed |
 |---|---|---|
@@ -51,11 +51,24 @@ A shard takes three new cameras in its first 500 ms, and then as many again as i
 Of 200 trials from seed 15000300000, 15 had a freeze before, with 1,229 frozen viewers in all. None has now, and gaps of over 300 ms fell from 1,395 to 17.
 The later run had all other changes of the same day too. In one trial of each run a few newcomers had no answer for 5 s.
 
+## Rounds of a second
+
+Two later sets of 500 fresh trials showed that 200 had been too few. In one flood that was traced, shards had 17 calls each for a second before any load showed, and by then had taken over 30.
+So a round now lasts a second, which was the only value tried.
+
+| Trials that fail | From 15000400000 | From 15000500000 |
+|---|---|---|
+| Rounds of 500 ms | 8 with a freeze, 2 with no answer | 3 with a freeze, 5 with no answer |
+| **Rounds of a second** | 2 with a freeze | 4 with a freeze, 2 with no answer |
+
+The first set prompted the change, and the second alone shows no gain in freezes. Together, failures fell from 18 to 8 of 1,000. Four of the eight are rushes of viewers that fail alike either way.
+The worst, 15000500267, froze 42 viewers for up to 1.7 s. The one that was traced had been given a standby in its edge's zone just before that zone paused.
+
 ## What it costs
 
 - Fewer of a crowd get in at their first try. The rest are refused with room left, and come back after 5 s or more. In the eight trials that is over a third fewer, and in a flash that lasts 2 s the cluster ends with as many as before: 704 against 711.
 - A shard shakes hands with newcomers for at most a third of its time.
-- Fifty cameras that begin together on one shard take 2 s, by calculation. One that is put off may get a home that is not its call's best.
+- Fifty cameras that begin together on one shard take 4 s, by calculation. One that is put off may get a home that is not its call's best.
 
 ## What is left
 

@@ -294,9 +294,22 @@ fn known_issue_a_few_viewers_now_and_then_freeze_when_a_pause_follows_a_rush() {
 }
 
 #[test]
+#[should_panic(expected = "freeze")]
+fn known_issue_a_viewer_now_and_then_freezes_after_a_flood_of_cameras() {
+    assert_overloads_pass(&[500_217, 500_403]);
+}
+
+/// Standbys move into their edges' zone just before it pauses.
+#[test]
+#[should_panic(expected = "freeze")]
+fn known_issue_a_rush_can_leave_an_edge_and_its_standby_in_one_zone() {
+    assert_overloads_pass(&[500_267]);
+}
+
+#[test]
 #[should_panic(expected = "unanswered")]
 fn known_issue_a_newcomer_in_a_rush_now_and_then_has_no_answer_for_five_seconds() {
-    assert_overloads_pass(&[300_183, 400_350, 400_497]);
+    assert_overloads_pass(&[300_183, 500_229, 500_259]);
 }
 
 /// In each, idle relays would let a crowd in at once, and then have no time for its standbys' handshakes.
