@@ -99,6 +99,18 @@ fn known_issue_a_few_viewers_freeze_seconds_after_a_death_that_leaves_too_little
 }
 
 #[test]
+#[should_panic(expected = "viewers froze")]
+fn known_issue_viewers_now_and_then_freeze_at_a_death_among_overloaded_relays() {
+    for seed in [400_223, 400_377, 400_278].map(|it| FIRST_DEATH_SEED + it) {
+        let wrong = Trial::new(seed, None).run(None).unwrap().wrong;
+        assert!(
+            !wrong.iter().any(|it| it.starts_with("froze_at_death")),
+            "viewers froze in {seed}"
+        );
+    }
+}
+
+#[test]
 fn random_faults_break_no_promise() {
     let sweep = Sweep::run(SEEDS, None, || {});
     assert!(sweep.failures.is_empty(), "try `panorelay chaos --replay SEED`: {sweep:#?}");
