@@ -160,26 +160,43 @@ fn changes_that_wait_for_their_calls_turn_hold_no_claims() {
     let take = record(service, "site");
     let paths = Vec::from_iter((0..20).map(|_| add(service, take)));
     let store = StoreClient::etcd(&service.etcd.config());
-    let claims = || {
-        let found = store.transact_blocking(vec![Op::List(List::under("note-claims/", 99))]);
-        match found.map(|mut it| it.outcomes.remove(0)) {
-            Ok(Outcome::Listed(page)) => page.entries.len(),
-            _ => 0,
+    // How many claims and takes there are at one moment.
+    let count = || {
+        let lists = ["note-claims/", "takes/"].map(|it| Op::List(List::under(it, 999)));
+        match &store.transact_blocking(lists.into()).ok()?.outcomes[..] {
+            [Outcome::Listed(claims), Outcome::Listed(takes)] => {
+                Some([claims.entries.len(), takes.entries.len()])
+            }
+            other => panic!("{other:?}"),
         }
     };
-    let most = std::thread::scope(|scope| {
+    let mut counts = Vec::new();
+    eventually("etcd answers", || count().map(|it| counts.push(it)).is_some());
+    let failures: usize = std::thread::scope(|scope| {
         let change = |path| {
-            scope.spawn(move || service.ask(0, &format!("PATCH {path}"), json!({ "text": "New" })))
+            scope.spawn(move || {
+                let (line, body, mut tries) =
+                    (format!("PATCH {path}"), json!({ "text": "New" }), 0);
+                eventually(&line, || {
+                    tries += 1;
+                    service.request(0, &line, &body).0 == 200
+                });
+                tries - 1
+            })
         };
-        let (changes, mut most) = (Vec::from_iter(paths.iter().map(change)), 0);
+        let changes = Vec::from_iter(paths.iter().map(change));
         while !changes.iter().all(|it| it.is_finished()) {
-            most = most.max(claims());
+            counts.extend(count());
             std::thread::sleep(std::time::Duration::from_millis(20));
         }
-        most
+        changes.into_iter().map(|it| it.join().unwrap()).sum()
     });
-    // Four have their turns, and those before them may have yet to give their claims back.
-    assert!(most <= 12, "{most} claims were held at once");
+    assert!(counts.iter().any(|&[claims, _]| claims > 0), "no claim was seen");
+    // Four have their turns. A claim outlasts its turn only once its change has saved a take, or has failed.
+    for &[claims, takes] in &counts {
+        let saved = takes - counts[0][1];
+        assert!(claims <= 4 + saved + failures, "{claims} claims after {saved} takes");
+    }
     assert_eq!(texts(service, 1, "site"), ["New"; 20]);
 }
 
