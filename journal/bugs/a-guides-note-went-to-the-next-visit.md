@@ -10,5 +10,5 @@
 
 **Test.** `a_note_without_a_take_is_pinned_to_when_it_was_begun_even_in_an_earlier_visit`.
 
-**The first fix** counted back from the newest frame even if the camera had stopped, so a closing note was as early as it took to type. An independent test found that (crack-1). A take that is not live now goes by its date, as `a_note_on_a_take_that_has_stopped_goes_back_from_now_and_not_from_its_last_frame` shows.
+**The first fix** counted back from the newest frame even if the camera had stopped, so a closing note was as early as it took to type. An independent test found that (crack-1). The note now takes the later of that and the moment by the take's date. After a stall before the note was begun, that can still be as late as it took to type. The test is `a_note_on_a_take_that_has_stopped_goes_back_from_now_and_not_from_its_last_frame`.
 It also sent a note to the last visit if an unrecorded take stalled during the typing (crack-4). A note now stays in the present take if either its date or its frames say that it had begun, as `a_stall_sends_no_note_to_an_earlier_take` shows.

@@ -27,7 +27,7 @@ pub async fn moment(
     book: &Notebook,
     (now_ms, ago_s): (u64, f64),
 ) -> Answer<(TakeId, f64)> {
-    let (take, at_s, is_live) = newest_frame(asker, book, now_ms).await?;
+    let (take, at_s) = newest_frame(asker, book, now_ms).await?;
     let Some(seat) = &asker.rights.seat else { return Ok((take, at_s)) };
     let span = |&take: &TakeId| {
         let manifest = book.takes.get(&take).map(|it| &it.manifest);
@@ -37,7 +37,7 @@ pub async fn moment(
     };
     let present = Span { length_s: at_s, ..span(&take) };
     let earlier = seat.shown().iter().filter(|&&it| it != take).map(span);
-    Ok(go_back((&present, is_live), ago_s, &Vec::from_iter(earlier)))
+    Ok(go_back(&present, ago_s, &Vec::from_iter(earlier)))
 }
 
 /// A take, with its start in seconds from now.
@@ -54,22 +54,20 @@ impl Span {
     }
 }
 
-/// The moment some seconds ago, which may be in an `earlier` take, of which the oldest is first. The present take's
-/// newest frame is of this moment only if it `is_live`.
-fn go_back((present, is_live): (&Span, bool), ago_s: f64, earlier: &[Span]) -> (TakeId, f64) {
+/// The moment some seconds ago, which may be in an `earlier` take, of which the oldest is first.
+fn go_back(present: &Span, ago_s: f64, earlier: &[Span]) -> (TakeId, f64) {
     let then = earlier.iter().rfind(|it| it.began_s <= -ago_s).or(earlier.first());
-    let least_s = if is_live { 0.0 } else { present.at_s(ago_s) };
     // A take that has stood still has fewer seconds than have passed, and one with a wrong date may have more.
     let had_begun = present.began_s <= -ago_s || ago_s <= present.length_s + START_SLACK_S;
     match then.filter(|_| !had_begun) {
         Some(it) => (it.take, it.at_s(ago_s)),
-        None => (present.take, least_s.max(present.length_s - ago_s)),
+        // Counting back is too early after a stall, and the date is if the camera's clock is ahead.
+        None => (present.take, present.at_s(ago_s).max(present.length_s - ago_s)),
     }
 }
 
-/// The take that an asker calls the present one, the seconds from its start to its newest frame, and whether frames
-/// are coming.
-async fn newest_frame(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(TakeId, f64, bool)> {
+/// The take that an asker calls the present one, and the seconds from its start to its newest frame.
+async fn newest_frame(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(TakeId, f64)> {
     let open = book.takes.values().filter(|it| !it.manifest.is_closed()).max_by_key(|it| it.rank);
     let holders = open.map(|it| it.manifest.holders.clone()).unwrap_or_default();
     let live = ask_homes(&asker.site.cluster, &asker.call, holders).await?;
@@ -84,8 +82,7 @@ async fn newest_frame(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(Ta
         }
     };
     let take = take.ok_or(conflict("nothing is being recorded: give take and at_s"))?;
-    let live = live.filter(|it| it.take == take);
-    let (is_live, sent_s) = live.map_or((false, None), |it| (it.is_live, it.at_s));
+    let sent_s = live.filter(|it| it.take == take).and_then(|it| it.at_s);
     let manifest = book.takes.get(&take).map(|it| &it.manifest);
     let saved_s = manifest.map(|it| f64::from(it.saved.end().saturating_sub(1)) / it.take.fps);
     let at_s = match manifest.filter(|it| it.is_ended_by_camera()) {
@@ -93,7 +90,7 @@ async fn newest_frame(asker: &Asker, book: &Notebook, now_ms: u64) -> Answer<(Ta
         None => sent_s.into_iter().chain(saved_s).reduce(f64::max),
     };
     // A take's number is its date.
-    Ok((take, at_s.unwrap_or(now_ms.saturating_sub(take.0) as f64 / 1000.0), is_live))
+    Ok((take, at_s.unwrap_or(now_ms.saturating_sub(take.0) as f64 / 1000.0)))
 }
 
 /// The answer of the home that has the newest frame. It asks the relays by which the call is found, any `others`, and
@@ -144,16 +141,16 @@ mod tests {
         let (present, earlier) =
             (span(3, -20.0, 20.0), [span(1, -400.0, 50.0), span(2, -100.0, 50.0)]);
         let moments =
-            [0.0, 15.0, 30.0, 70.0, 390.0, 500.0].map(|it| go_back((&present, true), it, &earlier));
+            [0.0, 15.0, 30.0, 70.0, 390.0, 500.0].map(|it| go_back(&present, it, &earlier));
         let expected = [(3, 20.0), (3, 5.0), (2, 50.0), (2, 30.0), (1, 10.0), (1, 0.0)];
         assert_eq!(moments, expected.map(|(take, at_s)| (TakeId(take), at_s)));
-        assert_eq!(go_back((&present, true), 30.0, &[]), (TakeId(3), 0.0));
+        assert_eq!(go_back(&present, 30.0, &[]), (TakeId(3), 0.0));
     }
 
     #[test]
     fn a_note_on_a_take_that_has_stopped_goes_back_from_now_and_not_from_its_last_frame() {
         let stopped = Span { take: TakeId(1), began_s: -40.0, length_s: 20.0 };
-        let moments = [0.0, 15.0, 22.0].map(|it| go_back((&stopped, false), it, &[]).1);
+        let moments = [0.0, 15.0, 22.0].map(|it| go_back(&stopped, it, &[]).1);
         assert_eq!(moments, [20.0, 20.0, 18.0]);
     }
 
@@ -161,8 +158,6 @@ mod tests {
     fn a_stall_sends_no_note_to_an_earlier_take() {
         let stalled = Span { take: TakeId(2), began_s: -18.0, length_s: 6.0 };
         let earlier = [Span { take: TakeId(1), began_s: -100.0, length_s: 50.0 }];
-        for is_live in [false, true] {
-            assert_eq!(go_back((&stalled, is_live), 15.0, &earlier).0, TakeId(2));
-        }
+        assert_eq!(go_back(&stalled, 15.0, &earlier), (TakeId(2), 3.0));
     }
 }
