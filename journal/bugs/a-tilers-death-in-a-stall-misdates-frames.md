@@ -6,6 +6,6 @@
 
 **Cause.** By reading, the next take is dated by the loss of the tiler, although its first picture follows straight on from the last take's.
 
-**Fix.** None has been tried. The front knows when that picture arrived, and could give the next tiler its date.
+**Fix.** None has been built. Two were weighed by reading. The take could have an earlier number, but its number also ranks it, so it would lose to takes that it outranks today. Or the front could give the next tiler the date of its first picture beside the number. `Offer.waited_ms` can only make a date later, so that needs a change of the message.
 
-**Test.** None in `make test`.
+**Test.** `tests/known_issues/known_issue_a_tilers_death_in_a_stall_misdates_frames.py`, which is expected to fail.
