@@ -58,7 +58,10 @@ mod stream_log {
     impl Cursor {
         pub fn of_pieces(container: Container, pieces: TimedPieces) -> Self {
             let mut segments = Segments::default();
-            pieces.for_each(|timed| _ = segments.push(Instant::now(), container, timed.into()));
+            TimedPieces::read_all(&pieces.into(), |timed, _| {
+                segments.push(Instant::now(), container, timed.into());
+                Some(())
+            });
             Self(segments, Position::default())
         }
 

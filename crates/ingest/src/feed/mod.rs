@@ -179,9 +179,10 @@ impl Feed {
     fn advance_backlog(&mut self) -> Result<Advance, Error> {
         loop {
             self.stream.input.hurry(Input::BACKLOG_FPS);
-            let advance = self.advance_input()?;
-            if advance != Advance::Ended || !self.stream.continue_backlog(&self.registry)? {
-                return Ok(advance);
+            match self.advance_input() {
+                Ok(Advance::Ended) if self.stream.continue_backlog(&self.registry)? => {}
+                Ok(advance) => return Ok(advance),
+                Err(error) => self.stream.resume_backlog(&self.registry, error)?,
             }
             self.format.inspect(|format| self.stream.input.prepare(format));
         }

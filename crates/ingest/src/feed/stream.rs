@@ -3,7 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use panorelay_media::{Error, Input, JumpAhead, Push, Size, Source};
+use panorelay_media::{Error, Input, JumpAhead, Push, Sequel, Size, Source};
 use panorelay_proto::call::CallName;
 use panorelay_proto::recording::StreamId;
 use panorelay_publisher::new_stream_id;
@@ -172,14 +172,26 @@ impl Stream {
     /// Has a backlog go on through a change of its stream, in its take and without cores of its own.
     /// False at its end.
     pub fn continue_backlog(&mut self, registry: &Arc<Registry>) -> Result<bool, Error> {
-        let (fps, optics) = (self.grant.fps, registry.optics(&self.admission.key.call));
-        let decode = |sequel| {
-            let mut push = Push::resume(sequel)?;
-            push.set_optics(optics);
-            push.decode(fps)
-        };
-        let next = self.input.rest().map(Ok).or_else(|| self.input.sequel().map(decode));
+        let sequel =
+            |it: &mut Self| it.input.sequel().map(|rest| it.decode_backlog(rest, registry));
+        let next = self.input.rest().map(Ok).or_else(|| sequel(self));
         Ok(next.transpose()?.map(|next| self.input = next).is_some())
+    }
+
+    /// Has a backlog go on with another decoder, since its own has failed with this `error`. Its log is the live
+    /// take's too, so nothing else would record it before the connection ends.
+    pub fn resume_backlog(&mut self, registry: &Registry, error: Error) -> Result<(), Error> {
+        let Some(rest) = self.input.after_failure() else { return Err(error) };
+        let call = &self.admission.key.call;
+        tracing::warn!(%call, %error, "the decoder of a backlog has failed: starting another");
+        self.input = self.decode_backlog(rest, registry)?;
+        Ok(())
+    }
+
+    fn decode_backlog(&self, rest: Sequel, registry: &Registry) -> Result<Input, Error> {
+        let mut push = Push::resume(rest)?;
+        push.set_optics(registry.optics(&self.admission.key.call));
+        push.decode(self.grant.fps)
     }
 
     /// Reserves more cores, as far as they are free, if its pictures have come to need converting.

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use super::push::{Balance, Books};
-use super::stream_log::{LogSetup, StreamLog};
+use super::stream_log::{LogSetup, StreamLog, Waiting};
 
 /// Is given a closed account's balance, and how many of its lost pictures were never among an input's losses.
 type OnClose = Box<dyn FnOnce(Balance, u64) + Send + Sync>;
@@ -14,12 +14,19 @@ pub struct Account {
     pub(super) books: Arc<Books>,
     /// None if ffmpeg opens the input itself.
     pub(super) log: Option<Arc<StreamLog>>,
+    /// The pieces that have yet to reach that log, if it was begun for this account.
+    pub(super) waiting: OnceLock<Waiting>,
     on_close: OnceLock<OnClose>,
 }
 
 impl Account {
     pub(super) fn new(books: Arc<Books>, log: Arc<StreamLog>) -> Arc<Self> {
-        Arc::new(Self { books, log: Some(log), on_close: OnceLock::new() })
+        Arc::new(Self {
+            books,
+            log: Some(log),
+            waiting: OnceLock::new(),
+            on_close: OnceLock::new(),
+        })
     }
 
     /// The log of its stream, if that is kept on disk until takes have it.

@@ -72,10 +72,12 @@ impl Sequel {
 
     fn of_pieces(container: Container, pieces: TimedPieces, log: Option<Arc<StreamLog>>) -> Self {
         let log = log.unwrap_or_else(|| StreamLog::in_memory(LogSetup::default()));
-        let (cursor, stream) =
-            (log.receive(container, pieces), Lineage::of(log.setup().provenance));
+        let (cursor, waiting) = log.receive_releasable(container, pieces);
+        let stream = Lineage::of(log.setup().provenance);
         let all = Part { pictures_s: f64::MIN..f64::MAX, resumes_s: None };
-        Self::of_part(container, cursor, log, stream, all)
+        let whole = Self::of_part(container, cursor, log, stream, all);
+        whole.account.waiting.get_or_init(|| waiting);
+        whole
     }
 
     /// Starts to read a share that another process lends over a `link`, into a `log` of its own.

@@ -14,7 +14,7 @@ use super::lag::{LagWatch, Progress};
 use super::ledger::{Handover, Ledger};
 use super::local::Supply;
 use super::playback::Playback;
-use super::push::{Fate, Pump, Remainder, decoded_s, undecoded};
+use super::push::{Fate, Pump, Remainder, Window, decoded_s, undecoded};
 use super::stream_log::StreamLog;
 use super::timeline::Frame;
 use crate::remap::Remap;
@@ -40,6 +40,8 @@ pub struct Input {
     handover: Option<Handover>,
     lag: LagWatch,
     is_hurried: bool,
+    /// Whether it has given a picture that no earlier decoder has.
+    has_played: bool,
     cut: Cut,
     pub(super) account: Arc<Account>,
     /// That of its stream, if that passes through our hands.
@@ -95,6 +97,7 @@ impl Input {
             handover: None,
             lag: LagWatch::new(playback.began.elapsed()),
             is_hurried: false,
+            has_played: false,
             cut: Cut::Rectangles(Layout::DEFAULT),
             account: Arc::default(),
             supply: Supply::Live,
@@ -164,6 +167,22 @@ impl Input {
         let mut remainder = self.pump()?.take_sequel()?;
         remainder.ledger.from_s = remainder.ledger.from_s.or(self.from_s);
         remainder.ledger.last_picture = Some(self.picture.clone());
+        Some(Sequel { remainder, account: self.account.clone(), supply: self.supply })
+    }
+
+    /// Once the decoder of a recorded backlog has failed: the rest of that backlog, from its log. None if another
+    /// would fail too, since this one has lacked memory or has given no frame.
+    pub fn after_failure(&self) -> Option<Sequel> {
+        let (pump, log) = self.pump().zip(self.account.recorded_log())?;
+        let handover = pump.handover().filter(|_| self.has_played && !self.lacks_memory())?;
+        let (frame_s, interval_s) = (self.frame.origin.earliest_s(), 1.0 / self.fps);
+        let from_s = Some(frame_s + interval_s / 2.0).filter(|&it| it < handover.picture_s)?;
+        let cursor = log.read_again(&(from_s..handover.sound_s.max(handover.picture_s)));
+        let window = Window::new(pump.container, cursor, self.account.books.clone());
+        let mut ledger = Ledger::of_stream(self.frame.origin.stream.clone());
+        (ledger.from_s, ledger.resumes_s) = (Some(from_s), Some(frame_s + interval_s));
+        let mut remainder = Remainder::new(window, 0, ledger);
+        remainder.handover = Some(handover);
         Some(Sequel { remainder, account: self.account.clone(), supply: self.supply })
     }
 
@@ -376,6 +395,7 @@ impl Source for Input {
         if let Some((time_s, picture)) = self.frame.picture.take() {
             if !is_repeat {
                 self.account.books.settle_decoded(undecoded(time_s), Fate::Published);
+                self.has_played = true;
             }
             playback.recycle(std::mem::replace(&mut self.picture, picture));
             // A browser's decoder may fail on a damaged picture that ffmpeg conceals.
@@ -425,6 +445,9 @@ impl Source for Input {
         // The rest of a file is still there afterwards.
         let last = (self.supply == Supply::File)
             .then(|| undecoded(self.frame.origin.time_s - 1.0 / self.fps));
+        if let Some(waiting) = self.account.waiting.get().filter(|_| last.is_none()) {
+            waiting.release();
+        }
         let Some((progress, pump)) = self.progress().zip(self.pump()) else { return false };
         let newest = self.account.books.end_after(last).filter(|_| last.is_none());
         pump.tap.end_now();

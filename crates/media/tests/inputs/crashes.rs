@@ -316,8 +316,8 @@ fn a_crash_loses_nothing_of_a_pipe_that_is_still_being_studied() {
     }
 }
 
-#[test]
-fn a_crash_keeps_the_pictures_of_a_fragment_whose_sound_has_yet_to_come() {
+/// A pipe of MP4 that has stalled after 120 pictures, of which the last 40 lack their sound.
+fn stalled_in_a_fragment() -> OpenPipe {
     let encoding =
         "-c:v libx264 -bf 0 -g 40 -c:a aac -f mp4 -movflags frag_keyframe+empty_moov+separate_moof";
     let mut clip = clip_of(encoding, 160);
@@ -328,8 +328,12 @@ fn a_crash_keeps_the_pictures_of_a_fragment_whose_sound_has_yet_to_come() {
     }
     // Pictures and sound take turns, and these are the pictures of the third fragment.
     clip.truncate(ends[4]);
-    let (pipe, live) = (OpenPipe::of(clip), Process::new());
-    let _input = open(&pipe.name, &live.log, 9 * TIMEOUT).unwrap();
+    OpenPipe::of(clip)
+}
+
+/// Waits until the log of that pipe has all its pictures, and returns its input.
+fn read_until_the_stall(pipe: &OpenPipe, live: &Process) -> Input {
+    let input = open(&pipe.name, &live.log, 9 * TIMEOUT).unwrap();
     eventually(|| {
         let crashed = live.copy();
         // A log keeps a pipe's own bytes only until its first take.
@@ -337,6 +341,27 @@ fn a_crash_keeps_the_pictures_of_a_fragment_whose_sound_has_yet_to_come() {
         // ffmpeg keeps its newest packet until another comes.
         (119..=120).contains(&frames(&crashed.crash()))
     });
+    input
+}
+
+#[test]
+fn a_crash_keeps_the_pictures_of_a_fragment_whose_sound_has_yet_to_come() {
+    read_until_the_stall(&stalled_in_a_fragment(), &Process::new());
+}
+
+#[test]
+fn a_stop_records_the_pictures_of_a_fragment_whose_sound_has_yet_to_come() {
+    let (pipe, process) = (stalled_in_a_fragment(), Process::new());
+    let input = read_until_the_stall(&pipe, &process);
+    let (closing, closed) = mpsc::channel();
+    input.account().demand_all(move |balance, _| _ = closing.send(balance));
+    // Each frame is then overdue.
+    let mut live = encoder(input, 0, || Time(now().0 * 100));
+    live.record_voices(VoiceInbox::default());
+    live.stop();
+    recorded(live, |_, _, _| ());
+    let balance = closed.recv_timeout(TIMEOUT).unwrap();
+    assert!(balance.published >= 119 && balance.published == balance.received, "{balance:?}");
 }
 
 #[test]
@@ -670,6 +695,39 @@ fn after_a_crash(tags: Vec<Tag>, kept: usize) -> Played {
     claims.into_iter().take(kept).for_each(Claim::release);
     takes.extend(process.crash());
     Played::exported(&takes, 30).0
+}
+
+/// The picture and the sound's energy of each frame of a backlog, whose decoder is replaced after these frames.
+fn backlog_with_failures(clip: &[u8], failures: &[usize]) -> Vec<(Vec<u8>, f32)> {
+    let (process, bytes) = (Process::new(), Cursor::new(clip.to_vec()));
+    let stream = Sequel::of_stream(Container::Flv, bytes, || None, Some(process.log.clone()));
+    eventually(|| process.log.has_ended());
+    let (mut input, mut frames) = (Push::resume(stream).unwrap().decode(30.0).unwrap(), Vec::new());
+    assert!(input.end_after_backlog());
+    loop {
+        input.hurry(240.0);
+        let Some(picture) = crate::next_picture(&mut input) else { break };
+        frames.push((picture.bytes().to_vec(), input.sound().iter().map(|it| it[0] * it[0]).sum()));
+        if failures.contains(&frames.len()) {
+            input = Push::resume(input.after_failure().unwrap()).unwrap().decode(30.0).unwrap();
+            assert!(input.after_failure().is_none(), "one that gives nothing is not replaced");
+        }
+    }
+    let balance = input.account().balance();
+    assert_eq!((balance.received, balance.published), (180, 180));
+    frames
+}
+
+#[test]
+fn a_backlog_has_the_same_frames_whether_or_not_its_decoder_is_replaced() {
+    let clip = flv(tags(30, &format!("{AAC} -bf 2 -g 30")));
+    let [whole, broken] = [&[][..], &[46, 47, 90]].map(|it| backlog_with_failures(&clip, it));
+    assert_eq!(broken.len(), whole.len());
+    let loudest = whole.iter().map(|it| it.1).fold(0.0, f32::max);
+    for (frame, (one, other)) in whole.iter().zip(&broken).enumerate() {
+        assert!(one.0 == other.0, "the picture of frame {frame}");
+        assert!((one.1 - other.1).abs() < loudest / 10.0, "{frame}: {} or {}", one.1, other.1);
+    }
 }
 
 #[test]

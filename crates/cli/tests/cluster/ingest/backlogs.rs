@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use super::{Cluster, Ingest, camera, gated_path};
-use crate::cameras::{children, ffmpeg, recorded_shades, shaded};
+use crate::cameras::{children, ffmpeg, recorded_shades, shaded, shades_of};
 use crate::live_call::{Process, eventually};
 
 const FRAMES: usize = 200;
@@ -326,6 +326,51 @@ fn what_a_dead_decoder_has_left_is_recorded_before_the_next_connection() {
     eventually("the spool is saved", || is_empty(&spool));
     assert_eq!(ingest.status()["calls"]["hall"]["dropped"], 0);
     has_the_ramp(&cluster);
+}
+
+#[test]
+fn a_backlog_whose_decoder_dies_is_recorded_while_its_camera_goes_on() {
+    const BACKLOG: usize = 450;
+    let (cluster, [spool, folder]) = (Cluster::start(2), [(); 2].map(|()| TempDir::new().unwrap()));
+    let [log, movie] = ["log", "call.mp4"].map(|it| folder.path().join(it).display().to_string());
+    let ingest = cluster.ingest_by(
+        cluster.command().stderr(fs::File::create(&log).unwrap()),
+        &format!("--cores 2 --spool {}", spool.path().display()),
+    );
+    let pace = format!("setpts=max(N-{BACKLOG}\\,0)/10/TB,realtime,setpts=N/10/TB");
+    let arguments = format!(
+        "-v error -nostdin -f lavfi -i {} -vf {pace} -c:v libx264 -preset ultrafast \
+         -tune zerolatency -qp 0 -g 10 -f flv {}",
+        shaded(&format!("30+N-{FRAMES}*floor(N/{FRAMES})")),
+        ingest.url("rtmp", &cluster.key("hall"))
+    );
+    let _pushing =
+        local::Process(Command::new("ffmpeg").args(arguments.split(' ')).spawn().unwrap());
+    let takes = || fs::read_to_string(&log).unwrap().matches("Publishing take").count();
+    eventually("it is live", || takes() > 0);
+    let started = |pid: &Pid| {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).ok();
+        stat.and_then(|it| it.split(' ').nth(21)?.parse().ok()).unwrap_or(u64::MAX)
+    };
+    let decoder = children(ingest.process.child.id()).into_iter().min_by_key(started).unwrap();
+    eventually("viewers jump ahead", || takes() > 1);
+    kill_process(decoder, Signal::KILL).unwrap();
+    eventually("the backlog is recorded", || {
+        thread::sleep(std::time::Duration::from_secs(2));
+        _ = fs::remove_file(&movie);
+        let arguments = ["recording", "export", "hall", "--out", &movie];
+        let export = cluster.command().args(arguments).output().unwrap();
+        let has_gap = String::from_utf8_lossy(&export.stderr).contains("the gap");
+        export.status.success() && !has_gap && shades_of(&movie).len() > BACKLOG
+    });
+    let shades = shades_of(&movie);
+    let is_in_place = |(frame, &shade): (usize, &u8)| {
+        let place = frame % FRAMES;
+        // The shade falls back within a group of pictures, and takes a few to settle.
+        place < 10 || (place + 25..=place + 35).contains(&usize::from(shade))
+    };
+    assert!(shades.iter().enumerate().all(is_in_place), "{shades:?}");
+    assert_eq!(ingest.status()["calls"]["hall"]["dropped"], 0);
 }
 
 /// Deletes the call's recording while the process that makes it is paused.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use super::sorter::{Held, Sorter};
@@ -109,14 +110,33 @@ impl TimedPieces {
         self.demuxer.announces_sound()
     }
 
-    fn read(&mut self) {
-        let mut buffer = [0; READ_BYTES];
-        match self.stream.read(&mut buffer) {
-            Ok(len @ 1..) => self.push(&buffer[..len]),
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            ending => {
-                (self.failure, self.has_ended) = (ending.err(), true);
-                self.push(&[]);
+    /// Reads the stream, and gives `add` each piece, with whether sound is announced. None if that wants no more.
+    /// The lock is free while it waits for bytes, so that another thread can [release](Self::release) pieces.
+    pub fn read_all(
+        shared: &Mutex<Self>,
+        mut add: impl FnMut(Timed, bool) -> Option<()>,
+    ) -> Option<()> {
+        let lock = || shared.lock().expect("nothing panics with it");
+        let (mut pieces, mut buffer) = (lock(), [0; READ_BYTES]);
+        let mut stream = std::mem::replace(&mut pieces.stream, Box::new(io::empty()));
+        loop {
+            while let Some(timed) = pieces.pop() {
+                add(timed, pieces.announces_sound())?;
+            }
+            if pieces.has_ended {
+                return Some(());
+            }
+            pieces.log_waiting();
+            drop(pieces);
+            let read = stream.read(&mut buffer);
+            pieces = lock();
+            match read {
+                Ok(len @ 1..) => pieces.push(&buffer[..len]),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                ending => {
+                    (pieces.failure, pieces.has_ended) = (ending.err(), true);
+                    pieces.push(&[]);
+                }
             }
         }
     }
@@ -133,18 +153,28 @@ impl TimedPieces {
         if self.timed == 0 && self.waiting.is_empty() && self.demuxer.has_true_times() {
             self.clock = Box::<TrueTimes>::default();
         }
+        self.admit(pieces, !self.has_ended);
+    }
+
+    /// Gives all pieces that wait for the other track or for the clock, as the stream's end would.
+    pub fn release(&mut self) -> impl Iterator<Item = Timed> {
+        self.admit(Vec::new(), false);
+        std::iter::from_fn(|| self.place_next(false))
+    }
+
+    /// Has new pieces wait for the clock, and before that for the other track if they `may_wait`.
+    fn admit(&mut self, pieces: Vec<Piece>, may_wait: bool) {
         let arrived_s = (self.arrivals)().map(|it| it.as_secs_f64());
-        for piece in self.sort(pieces) {
+        for piece in self.sort(pieces, may_wait) {
             self.enqueue(piece, arrived_s);
         }
     }
 
     /// Takes new pieces, and returns those that are to be timed next.
-    fn sort(&mut self, pieces: Vec<Piece>) -> Vec<Piece> {
+    fn sort(&mut self, pieces: Vec<Piece>, may_wait: bool) -> Vec<Piece> {
         let Some(sorter) = &mut self.sorter else { return pieces };
         pieces.into_iter().for_each(|piece| sorter.push(piece));
-        let (may_wait, mut sorted) =
-            (!self.has_ended && self.demuxer.announces_sound(), Vec::new());
+        let (may_wait, mut sorted) = (may_wait && self.demuxer.announces_sound(), Vec::new());
         while let Some((piece, index)) = sorter.pop(may_wait) {
             if let Some((log, index)) = self.held_log.as_ref().zip(index) {
                 log(Held::Gone {
@@ -182,7 +212,10 @@ impl TimedPieces {
 
     /// The next piece, unless it must wait for more.
     pub fn pop(&mut self) -> Option<Timed> {
-        let can_wait = !self.has_ended && self.waiting_bytes < MAX_BYTES;
+        self.place_next(!self.has_ended && self.waiting_bytes < MAX_BYTES)
+    }
+
+    fn place_next(&mut self, can_wait: bool) -> Option<Timed> {
         let placed = if self.waiting.front()?.1 { Some(self.clock.pop(can_wait)?) } else { None };
         let (mut piece, _) = self.waiting.pop_front()?;
         self.waiting_bytes -= piece.weight();
@@ -208,22 +241,6 @@ impl TimedPieces {
 
     fn take_damage(&mut self) -> Option<Jump> {
         (self.damaged > 0).then(|| Jump::damage(std::mem::take(&mut self.damaged)))
-    }
-}
-
-impl Iterator for TimedPieces {
-    type Item = Timed;
-
-    fn next(&mut self) -> Option<Timed> {
-        loop {
-            match self.pop() {
-                None if !self.has_ended => {
-                    self.log_waiting();
-                    self.read();
-                }
-                timed => return timed,
-            }
-        }
     }
 }
 

@@ -4,14 +4,15 @@
 //! through a backlog.
 
 use std::io::{self, Read};
-use std::sync::{Arc, Weak};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use super::cursor::Cursor;
 use super::files::{self, Label};
 use super::held::HeldRecord;
-use super::log::{Shared, StreamLog};
+use super::log::{Inner, Shared, StreamLog};
 use super::scratch::Scratch;
 use super::segments::Place;
 use super::share::{Record, Share};
@@ -19,6 +20,9 @@ use super::state::Room;
 use super::writer::Entry;
 use crate::input::demux::{Container, Piece};
 use crate::input::push::{Held, MAX_BYTES, Timed, TimedPieces, undecoded};
+
+/// How long a stop waits for the thread that fills a log, which may be held up by a disk.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl StreamLog {
     /// Starts to take a camera's bytes apart. They are reserved for a [live tiler](Self::lend_live).
@@ -40,11 +44,16 @@ impl StreamLog {
     }
 
     /// Starts to read a stream, and returns a cursor at its start.
-    pub(in crate::input) fn receive(
+    pub(in crate::input) fn receive(&self, container: Container, pieces: TimedPieces) -> Cursor {
+        self.receive_releasable(container, pieces).0
+    }
+
+    /// The same, and also returns the pieces that will wait on their way into it.
+    pub(in crate::input) fn receive_releasable(
         &self,
         container: Container,
         mut pieces: TimedPieces,
-    ) -> Cursor {
+    ) -> (Cursor, Waiting) {
         self.0.change(|inner| inner.state.begin(container));
         let log = self.0.clone();
         // A crash would otherwise lose the pieces that wait for the clock.
@@ -56,13 +65,21 @@ impl StreamLog {
         let log = self.0.clone();
         let hold = move |held: Held| log.lock().write(Entry::Held(HeldRecord::new(&held)));
         pieces.held_log = self.is_recorded().then(|| Box::new(hold) as _);
-        self.spawn(move |intake| {
-            while let Some(timed) = pieces.next() {
-                intake.add(timed, pieces.announces_sound())?;
-            }
-            intake.log.lock().failure = pieces.failure.take();
+        let pieces = Arc::new(Mutex::new(pieces));
+        let waiting = Waiting { pieces: Arc::downgrade(&pieces), log: self.0.clone() };
+        let cursor = self.spawn(move |intake| {
+            TimedPieces::read_all(&pieces, |timed, has_sound| intake.add(timed, has_sound))?;
+            let failure = pieces.lock().expect("nothing panics with it").failure.take();
+            intake.log.lock().failure = failure;
             Some(())
-        })
+        });
+        (cursor, waiting)
+    }
+
+    /// A cursor for some pictures that have yet to be recorded.
+    pub(in crate::input) fn read_again(&self, pictures_s: &Range<f64>) -> Cursor {
+        let reader = self.0.lock().state.read(pictures_s);
+        Cursor::new(&self.0, reader)
     }
 
     /// The same for pieces that its folder has.
@@ -121,6 +138,47 @@ impl StreamLog {
     }
 }
 
+/// The pieces that have been read, and wait for the other track or for the clock.
+pub struct Waiting {
+    pieces: Weak<Mutex<TimedPieces>>,
+    log: Arc<Shared>,
+}
+
+impl Waiting {
+    /// Adds them to their log at once, unless that is full. They need no room, since they are in memory already.
+    pub fn release(&self) {
+        let (Some(pieces), began) = (self.pieces.upgrade(), Instant::now()) else { return };
+        let mut pieces = loop {
+            // The thread that has the lock may be waiting for this one to play some of the log.
+            let may_wait = || !self.log.lock().state.is_full && began.elapsed() < RELEASE_TIMEOUT;
+            match pieces.try_lock() {
+                Ok(pieces) => break pieces,
+                Err(TryLockError::WouldBlock) if may_wait() => {
+                    thread::sleep(Duration::from_millis(1));
+                }
+                Err(_) => return,
+            }
+        };
+        let announces_sound = pieces.announces_sound();
+        for timed in pieces.release() {
+            push(&self.log, self.log.lock(), timed, announces_sound);
+        }
+    }
+}
+
+/// Adds a piece to a `log` that is locked as `inner`.
+fn push(log: &Shared, mut inner: MutexGuard<Inner>, timed: Timed, announces_sound: bool) {
+    if let Some(time) = timed.piece.shown_at().filter(|_| !inner.state.has_ended) {
+        inner.books.iter().filter_map(Weak::upgrade).for_each(|books| books.receive(time));
+    }
+    inner.bitrate.add(&timed.piece);
+    inner.state.announces_sound = announces_sound;
+    inner.state.push(Instant::now(), timed);
+    inner.flush();
+    drop(inner);
+    log.wake();
+}
+
 /// Adds pieces to a log, whose stream ends when this is dropped.
 struct Intake {
     log: Arc<Shared>,
@@ -154,15 +212,7 @@ impl Intake {
                 }
             }
         }
-        if let Some(time) = timed.piece.shown_at().filter(|_| !inner.state.has_ended) {
-            inner.books.iter().filter_map(Weak::upgrade).for_each(|books| books.receive(time));
-        }
-        inner.bitrate.add(&timed.piece);
-        inner.state.announces_sound = announces_sound;
-        inner.state.push(Instant::now(), timed);
-        inner.flush();
-        drop(inner);
-        self.log.wake();
+        push(&self.log, inner, timed, announces_sound);
         Some(())
     }
 

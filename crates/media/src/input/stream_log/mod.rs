@@ -39,6 +39,7 @@ pub use self::backlog::Backlog;
 pub use self::claim::{Claim, Unconfirmed, UnsavedVoice};
 pub use self::cursor::{Cursor, Tap};
 pub use self::files::LogSetup;
+pub use self::intake::Waiting;
 pub use self::loan::Loan;
 pub use self::log::{LogMarker, LogWatch, StreamLog};
 pub use self::opening::Opening;
