@@ -91,13 +91,13 @@ export class Pool {
     const env = { PANORELAY_RELAY: RELAYS, PANORELAY_TOKEN: this.token };
     await this.run(`recording export ${CALL} --out @call.mp4`, env).ended();
     // A drain fails if anything is left unsaved, and must find nothing to add. The front goes first.
-    const sizes = async () => (await list()).recordings.map((it) => [it.whole, it.seconds]);
-    const exported = await sizes();
+    // A recording that was whole while live is not so between its camera's end and its spool's.
+    const exported = (await list()).recordings.map(({ seconds }) => ({ whole: true, seconds }));
     for (const ingest of [...this.ingests.values()].reverse()) {
       ingest.signal("SIGTERM");
       await ingest.ended();
     }
-    expect(await sizes()).toEqual(exported);
+    expect((await list()).recordings).toMatchObject(exported);
     return this.path("call.mp4");
   }
 
