@@ -6,6 +6,6 @@
 
 **Cause.** The check that keeps a replaced key's stream out also asked that the call is open now. Leaving that out would record a camera that had dialled a closed call.
 
-**Fix.** The stream is also recorded if its log began before the call's end. That compares the ingest's clock with the cluster's, and an error either records a little that it need not, or leaves the stream in the spool as before. A deleted call's stream still stays there.
+**Fix.** The stream is also recorded if its last input came before the call's end. The first fix went by its beginning, which [saved too much](an-unchecked-stream-was-saved-past-its-calls-end.md). That compares the ingest's clock with the cluster's, and an error either records a little that it need not, or leaves the stream in the spool as before. A deleted call's stream still stays there.
 
-**Test.** `an_unchecked_stream_is_recorded_if_its_call_was_closed_only_after_it_began`.
+**Test.** `an_unchecked_stream_is_recorded_if_its_call_was_closed_only_after_its_last_input`.

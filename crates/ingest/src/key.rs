@@ -114,9 +114,9 @@ impl Admission {
     }
 
     /// Whether a key that was admitted without the call's terms passes them. It may have expired since, and
-    /// its call may have been ended after `began_ms`.
-    pub fn stands(text: &str, keys: &dyn Authority, terms: &TermsOf, began_ms: u64) -> bool {
-        let was_open = |it: CallTerms| it.is_open || it.ended_ms > Some(began_ms);
+    /// its call may have been ended after `last_input_ms`.
+    pub fn stands(text: &str, keys: &dyn Authority, terms: &TermsOf, last_input_ms: u64) -> bool {
+        let was_open = |it: CallTerms| it.is_open || it.ended_ms > Some(last_input_ms);
         !is_revoked(text, keys)
             && StreamKey::genuine(text, keys, terms).is_ok_and(|key| was_open(terms(&key.call)))
     }

@@ -102,7 +102,7 @@ fn scan(
 /// Makes takes of what had arrived, and was not yet encoded, when an earlier process crashed.
 fn encode(registry: &Arc<Registry>, call: &CallName) {
     if let Some(spool) = &registry.config.saving.spool {
-        spool.check_keys(call, |key, began_ms| registry.upheld_at(key, began_ms));
+        spool.check_keys(call, |key, last_input_ms| registry.upheld_at(key, last_input_ms));
         if let problem @ Some(_) = spool.describe_unchecked(call) {
             registry.note_outcome(call, problem);
         }

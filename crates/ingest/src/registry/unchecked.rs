@@ -49,10 +49,10 @@ impl Registry {
         self.upheld_at(key, u64::MAX)
     }
 
-    /// The same for a stream that is only to be recorded, whose call may have been ended after it began.
-    pub fn upheld_at(&self, key: &str, began_ms: u64) -> bool {
+    /// The same for a stream that is only to be recorded, whose call may have been ended after its last input.
+    pub fn upheld_at(&self, key: &str, last_input_ms: u64) -> bool {
         self.config.keys.calls().is_whole()
-            && Admission::stands(key, &*self.config.keys, &self.config.terms, began_ms)
+            && Admission::stands(key, &*self.config.keys, &self.config.terms, last_input_ms)
     }
 }
 
@@ -158,7 +158,7 @@ mod tests {
     }
 
     #[tokio::test(flavor = "multi_thread")]
-    async fn an_unchecked_stream_is_recorded_if_its_call_was_closed_only_after_it_began() {
+    async fn an_unchecked_stream_is_recorded_if_its_call_was_closed_only_after_its_last_input() {
         let now_ms = || panorelay_node::clock::wall_time().ms();
         let (before_ms, case) = (now_ms() - 1000, drained_with_a_stream().await);
         case.ended_ms.store(before_ms, Ordering::SeqCst);
@@ -166,6 +166,33 @@ mod tests {
         assert!(!case.records_backlog(), "its camera has dialled a closed call");
         case.ended_ms.store(now_ms() + 1, Ordering::SeqCst);
         assert!(case.records_backlog(), "it stays in the spool");
+    }
+
+    /// A stream whose last input is dated a minute after its call's end, and which began before that.
+    async fn with_an_end_in_its_middle() -> Case {
+        let (case, now) = (drained_with_a_stream().await, std::time::SystemTime::now());
+        let list = |folder| std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+        let files = list(case.spool.folder().join("site")).flat_map(list);
+        for segment in files.filter(|it| it.extension().is_some_and(|it| it == "pieces")) {
+            let file = std::fs::File::open(segment).unwrap();
+            file.set_modified(now + Duration::from_secs(60)).unwrap();
+        }
+        case.ended_ms.store(panorelay_node::clock::wall_time().ms() + 1, Ordering::SeqCst);
+        case.learn(false);
+        case
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn an_unchecked_stream_that_went_on_after_its_calls_end_waits_for_the_operator() {
+        let case = with_an_end_in_its_middle().await;
+        assert!(!case.records_backlog() && case.spool.describe_unchecked(&case.call).is_some());
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    #[should_panic(expected = "its part from before the end stays in the spool")]
+    async fn known_issue_an_end_in_its_middle_keeps_an_unchecked_stream_in_the_spool() {
+        let case = with_an_end_in_its_middle().await;
+        assert!(case.records_backlog(), "its part from before the end stays in the spool");
     }
 
     #[tokio::test(flavor = "multi_thread")]

@@ -4,7 +4,9 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
+use panorelay_media::StreamLog;
 use panorelay_proto::call::CallName;
 
 use super::folder::{Spool, list, stream_began_ms};
@@ -22,11 +24,17 @@ pub(super) fn is_marked(log: &Path) -> bool {
     log.join(KEY_FILE).exists()
 }
 
+/// In milliseconds since 1970. For a log without any, that is its beginning.
+fn last_input_ms(log: &Path) -> Option<u64> {
+    let Some(time) = StreamLog::last_input(log).ok()? else { return stream_began_ms(log) };
+    Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
+}
+
 impl Spool {
-    /// Lets those of a call's unchecked streams be recorded whose key `is_good`, given when they began.
+    /// Lets those of a call's unchecked streams be recorded whose key `is_good`, given when their last input came.
     pub fn check_keys(&self, call: &CallName, is_good: impl Fn(&str, u64) -> bool) {
         for log in list(&self.folder().join(call.as_str())).unwrap_or_default() {
-            let holds = |key: String| is_good(&key, stream_began_ms(&log).unwrap_or(u64::MAX));
+            let holds = |key: String| is_good(&key, last_input_ms(&log).unwrap_or(u64::MAX));
             if fs::read_to_string(log.join(KEY_FILE)).is_ok_and(holds) {
                 // After a failure the stream is still named as unchecked, and the next call tries again.
                 _ = fs::remove_file(log.join(KEY_FILE));

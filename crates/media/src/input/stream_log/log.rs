@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 
 use panorelay_proto::recording::StreamId;
@@ -235,6 +235,12 @@ impl StreamLog {
             inner.state.reserve(true);
             inner.erase(LogSetup { stream: Some(stream), first_take, provenance, ..old });
         });
+    }
+
+    /// When the log in a folder was last given any of its stream, if it has some.
+    pub fn last_input(folder: &Path) -> io::Result<Option<SystemTime>> {
+        let segments = files::list(folder, files::SEGMENT)?;
+        segments.values().try_fold(None, |last, it| Ok(last.max(Some(it.metadata()?.modified()?))))
     }
 
     /// Has what the camera sends from now on be a new `stream`, since its call has ended meanwhile.
