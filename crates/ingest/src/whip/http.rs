@@ -104,10 +104,7 @@ async fn offer(
     let host = text(&headers, HOST).parse::<Authority>().ok();
     let literal = host.and_then(|it| it.host().trim_matches(['[', ']']).parse().ok());
     let addresses = whip.addresses(literal.into_iter().chain(dialled.map(|it| it.0.0))).await;
-    let is_bt601 = uri.query().is_some_and(|it| it.split('&').any(|it| it == "matrix=bt601"));
-    let mut answered = Session::answer(Instant::now(), &offer, addresses);
-    answered.iter_mut().for_each(|(session, _)| session.is_bt601 = is_bt601);
-    match answered {
+    match answer(&uri, &offer, addresses) {
         Ok((session, answer)) => match whip.start(session, key, peer) {
             Ok(name) => {
                 let headers = [(CONTENT_TYPE, SDP.into()), (LOCATION, format!("{PATH}/{name}"))];
@@ -124,6 +121,17 @@ async fn offer(
             (status, format!("{why}\n")).into_response()
         }
     }
+}
+
+/// Makes a session of an offer, with what its URL says of the pictures.
+fn answer(
+    uri: &Uri,
+    offer: &str,
+    addresses: Vec<SocketAddr>,
+) -> Result<(Session, String), BadOffer> {
+    let (mut session, answer) = Session::answer(Instant::now(), offer, addresses)?;
+    session.is_bt601 = uri.query().is_some_and(|it| it.split('&').any(|it| it == "matrix=bt601"));
+    Ok((session, answer))
 }
 
 fn refused(refusal: Refusal) -> Response {
@@ -146,4 +154,19 @@ async fn end(State(whip): State<Arc<Whip>>, Path(session): Path<String>) -> Resp
 
 fn text(headers: &HeaderMap, name: HeaderName) -> &str {
     headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::sender::{Offered, SERVER};
+    use super::*;
+
+    #[test]
+    fn a_session_has_the_matrix_that_its_url_names() {
+        let offer = Offered::new(str0m::Rtc::builder()).offer;
+        let is_bt601 =
+            |url| answer(&Uri::from_static(url), &offer, vec![SERVER]).unwrap().0.is_bt601;
+        let urls = ["/whip", "/whip?matrix=bt709", "/whip?matrix=bt601", "/whip?a=b&matrix=bt601"];
+        assert_eq!(urls.map(is_bt601), [false, false, true, true]);
+    }
 }
