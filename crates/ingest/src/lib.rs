@@ -129,6 +129,11 @@ impl Ingest {
         self.registry.take_refusals()
     }
 
+    /// The calls whose cameras it is the front of, and whether each is sending what only its spool records.
+    pub fn fronted(&self) -> Vec<(CallName, bool)> {
+        self.registry.fronted()
+    }
+
     /// Takes in how the other ingests of its pool stand. Call it about once a second.
     pub fn set_peers(&self, peers: Vec<Peer>) {
         self.registry.set_peers(peers);

@@ -9,7 +9,7 @@ use panorelay_proto::units::{Time, TimeDelta};
 use panorelay_proto::wire::Message;
 use panorelay_recorder::Arrival;
 
-use crate::deletion::{Deletion, Plan};
+use crate::deletion::{Deletion, FrontWatch, Plan};
 use crate::links::{Links, TICK};
 use crate::listing::{ArchiveAnswer, Copies, Listing};
 use crate::lookup::Lookup;
@@ -59,6 +59,7 @@ pub struct AdminClient {
     plan: Plan,
     /// When a deletion first found a take that is being recorded.
     running_since: Option<Time>,
+    front: FrontWatch,
     next_tick: Time,
 }
 
@@ -82,6 +83,7 @@ impl AdminClient {
             not_expired: Vec::new(),
             plan: Plan::default(),
             running_since: None,
+            front: FrontWatch::default(),
             next_tick: now,
         }
     }
@@ -168,10 +170,15 @@ impl AdminClient {
             self.stage = Stage::Listing(Box::new(lookup), true);
             return;
         }
-        if self.request.must_spare_cameras()
-            && let Some(objection) = listing.sign_of_camera()
+        let is_suspected =
+            self.request.must_spare_fronts() && self.front.suspects(now, &listing.input);
+        let fronted = listing.kept().last().filter(|_| is_suspected).map(|it| it.manifest.key());
+        let sign = self.request.must_spare_cameras().then(|| listing.sign_of_camera());
+        if let Some(sign) = sign
+            && let is_sure = (sign.is_some() || self.front.is_sure())
+            && let Some(objection) = sign.or(fronted.map(AdminError::StillRecorded))
         {
-            if now - *self.running_since.get_or_insert(now) < CAMERA_PATIENCE {
+            if now - *self.running_since.get_or_insert(now) < CAMERA_PATIENCE || !is_sure {
                 self.stage = Stage::AwaitingCamera(now + RETRY_INTERVAL);
             } else {
                 self.finish(Some(objection), net);

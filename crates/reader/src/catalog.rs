@@ -53,7 +53,7 @@ impl CatalogRead {
         let patience = if request.task.is_partial() { TIMEOUT } else { PATIENCE };
         let request = ListRequest {
             after: request.cursor(),
-            is_for_expiry: request.needs_date,
+            is_for_expiry: request.needs_date || request.must_spare_fronts(),
             limit: Some(request.page_takes),
             ..ListRequest::new(ListSource::Catalog, request.call.clone())
         };

@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use panorelay_proto::call::CallName;
 use panorelay_proto::machine::Net;
 use panorelay_proto::member::RelayId;
-use panorelay_proto::recording::{Deleted, Extent, Key, Mirrored, RecorderMessage, Shown};
+use panorelay_proto::recording::{
+    Deleted, Extent, Key, Mirrored, PendingInput, RecorderMessage, Shown,
+};
 use panorelay_proto::units::{Time, TimeDelta};
 
 use crate::links::{Answer, Links, Reply};
@@ -20,6 +22,33 @@ use crate::take_name::TakeName;
 
 /// How long a deletion waits for relays that answer, but whose disks or archives do not.
 const ERASE_TIMEOUT: TimeDelta = TimeDelta::ms(20_000);
+/// An ingest that has renewed nothing for this long is no front that is recording without a tiler.
+const RENEWAL_WAIT: TimeDelta = TimeDelta::ms(4_000);
+
+/// Watches for a front that records a stream without a tiler. That has no writer, and would erase all that it has
+/// when it hears of a tombstone. It keeps renewing its word that it has the camera, which others do twice a minute.
+#[derive(Debug, Default)]
+pub(crate) struct FrontWatch {
+    /// The date of that word, and when it was first seen.
+    word: Option<(u64, Time)>,
+    renewals: u32,
+}
+
+impl FrontWatch {
+    /// Takes in the next listing's input, and says whether there may be such a front.
+    pub fn suspects(&mut self, now: Time, input: &PendingInput) -> bool {
+        let Some(date_ms) = input.camera_ms.filter(|_| !input.spooled.is_empty()) else {
+            return false;
+        };
+        self.renewals += u32::from(self.word.take_if(|it| it.0 != date_ms).is_some());
+        now - self.word.get_or_insert((date_ms, now)).1 < RENEWAL_WAIT
+    }
+
+    /// Whether the word has been renewed more often than any other ingest would have.
+    pub fn is_sure(&self) -> bool {
+        self.renewals > 1
+    }
+}
 
 impl Listing {
     /// Why none of its takes may be deleted now: a camera is saving to one, or nothing shows that none is.
@@ -202,5 +231,30 @@ impl Deletion {
         let has_erased = |relay: &RelayId| self.answers.get(relay).is_some_and(|it| it.is_on_disk);
         let pending = self.holders.iter().copied().filter(|relay| !has_erased(relay)).collect();
         Ok(Finding::Deleted { key, pending })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use panorelay_proto::recording::SpooledInput;
+
+    use super::*;
+
+    #[test]
+    fn only_a_word_that_keeps_being_renewed_is_a_fronts() {
+        let after_eight_seconds = |date_at: fn(u64) -> u64| {
+            let (mut watch, mut is_suspected) = (FrontWatch::default(), false);
+            for second in 0..=8 {
+                let spooled = vec![SpooledInput { began_ms: 0, term_ms: 0..=0 }];
+                let camera_ms = Some(date_at(second));
+                let input = PendingInput { spooled, camera_ms, ..PendingInput::default() };
+                is_suspected =
+                    watch.suspects(Time::default() + TimeDelta::secs(second as f64), &input);
+            }
+            (is_suspected, watch.is_sure())
+        };
+        assert_eq!(after_eight_seconds(|_| 7), (false, false));
+        assert_eq!(after_eight_seconds(|it| (it + 27) / 30), (false, false));
+        assert_eq!(after_eight_seconds(|it| it), (true, true));
     }
 }

@@ -109,6 +109,10 @@ impl Lookup {
     ) {
         (self.listing.catalog_doubt, self.listing.cluster) = (doubt, cluster);
         (self.listing.foreign, self.listing.input) = (foreign, input);
+        if !self.request.needs_date {
+            // Only an expiry may pass over the holders that the catalog does not hear from.
+            self.listing.input.unheard.clear();
+        }
         takes.into_iter().for_each(|found| self.listing.add_from_catalog(found));
         self.listing.narrow(&self.request);
         self.listing.next = through;

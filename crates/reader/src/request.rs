@@ -136,6 +136,12 @@ impl Request {
             && !self.call.as_ref().is_some_and(CallName::is_notebook)
     }
 
+    /// Whether it deletes a whole call, whose stream a front may be recording. Takes that are named leave a stream
+    /// alone, or are those of a visit that the caller knows to be over.
+    pub(crate) fn must_spare_fronts(&self) -> bool {
+        self.must_spare_cameras() && self.extent.is_none() && self.extent() == Extent::Visit
+    }
+
     /// Whether it is about this take of its calls.
     pub(crate) fn has(&self, key: &Key) -> bool {
         let names = [TakeName::of(key), TakeName::number(key.take)];

@@ -131,7 +131,9 @@ impl IngestLink {
         if let Some(spool) = &mut self.spool {
             outcome = outcome.and(spool.report(store).await);
         }
-        outcome = outcome.and(self.filming.report(store, &running, clock::wall_time().ms()).await);
+        let fronted = self.ingest.upgrade().map(|it| it.fronted()).unwrap_or_default();
+        let now_ms = clock::wall_time().ms();
+        outcome = outcome.and(self.filming.report(store, &running, &fronted, now_ms).await);
         let Some(own) = own else { return outcome };
         let peer = Peer { address: own.address, pin: own.pin.clone(), free_cores, calls: running };
         let states = peer.calls.iter().map(|it| (it.clone(), json!(cameras[it].state))).collect();

@@ -1,8 +1,9 @@
 //! Says in the catalog which cameras an ingest has, so that their visits do not expire.
 //!
-//! Each entry is a date that the ingest keeps renewing, so that of a dead ingest lapses.
+//! Each entry is a date that the ingest keeps renewing, so that of a dead ingest lapses. A front renews it at
+//! every turn while it records a stream without a tiler, and a deletion that sees this is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -35,22 +36,26 @@ pub struct FilmingReporter(BTreeMap<CallName, (u64, Revision)>);
 
 impl FilmingReporter {
     /// Renews the entries of the calls that are `running`, and removes those that it wrote for others.
+    /// `fronted` is as [the ingest says](panorelay_ingest::Ingest::fronted).
     pub async fn report(
         &mut self,
         store: &StoreClient,
         running: &[CallName],
+        fronted: &[(CallName, bool)],
         now_ms: u64,
     ) -> io::Result<()> {
-        for call in running {
+        let waiting = BTreeSet::from_iter(fronted.iter().filter(|it| it.1).map(|it| &it.0));
+        for call in &waiting | &running.iter().collect() {
             let age_ms = self.0.get(call).map_or(u64::MAX, |(at_ms, _)| at_ms.abs_diff(now_ms));
-            if age_ms > PendingInput::CAMERA_LIFE_MS / 4 {
+            if waiting.contains(call) || age_ms > PendingInput::CAMERA_LIFE_MS / 4 {
                 let put = stored::put(filming_key(call), &now_ms);
                 let revision = stored::transact(store, vec![put]).await?.revision;
                 self.0.insert(call.clone(), (now_ms, revision));
             }
         }
         for (call, (_, revision)) in self.0.clone() {
-            if !running.contains(&call) {
+            // A front may have written over the entry of its new tiler.
+            if !running.contains(&call) && !fronted.iter().any(|it| it.0 == call) {
                 let key = filming_key(&call);
                 stored::swap(store, (key.clone(), revision), vec![Op::Delete(key)]).await?;
                 self.0.remove(&call);
@@ -75,15 +80,15 @@ mod tests {
         let shared = contents.clone();
         let store = StoreClient::simulated(move |ops| shared.lock().transact(&ops));
         let (mut ingest, calls) = (FilmingReporter::default(), ["hall".parse().unwrap()]);
-        ingest.report(&store, &calls, 0).await.unwrap();
+        ingest.report(&store, &calls, &[], 0).await.unwrap();
         let later_ms = 2 * PendingInput::CAMERA_LIFE_MS;
         contents.lock().is_full = true;
-        assert!(ingest.report(&store, &calls, later_ms).await.is_err());
+        assert!(ingest.report(&store, &calls, &[], later_ms).await.is_err());
 
         contents.lock().is_full = false;
         let next_try = async {
             tokio::time::sleep(Duration::from_secs(3)).await;
-            ingest.report(&store, &calls, later_ms).await.unwrap();
+            ingest.report(&store, &calls, &[], later_ms).await.unwrap();
         };
         let read_by_expiry = async {
             await_renewals(&store, later_ms).await.unwrap();

@@ -30,7 +30,7 @@ const KEYFRAME_WAIT: Duration = Duration::from_secs(60);
 const TILER_WAIT: Duration = Duration::from_secs(10);
 const RETRY_EVERY: Duration = Duration::from_millis(500);
 /// About how far before its present a stream that has waited goes live again.
-const JUST_LIVE: Duration = Duration::from_secs(5);
+pub(crate) const JUST_LIVE: Duration = Duration::from_secs(5);
 /// Decoders that fail within this time of each other do so for their stream.
 const SAME_FAULT: Duration = Duration::from_secs(60);
 /// A camera that was heard this recently is sending.
@@ -169,6 +169,8 @@ struct Search {
     choices: VecDeque<Choice>,
     /// How many pieces had come when the last tiler let go. None while the stream has had none.
     lost_at: Option<u64>,
+    /// Where the stream would have gone on then, by its own times, and when that was.
+    resumed: Option<(f64, Instant)>,
     /// That tiler, until its standby has been turned to.
     left: Option<Peer>,
     /// Whether any tiler might have had room, and has not answered.
@@ -180,6 +182,17 @@ struct Search {
 }
 
 impl Search {
+    /// How much of the stream a live share that begins at `from_s` leaves out. The first tells where the stream
+    /// stood when the search `began`, unless it has `awaited` a keyframe.
+    fn skipped_ms(&mut self, from_s: f64, began: Instant, awaited: Duration) -> u64 {
+        if from_s == f64::MIN {
+            return 0;
+        }
+        let (first_s, at) = *self.resumed.get_or_insert((from_s - awaited.as_secs_f64(), began));
+        // A stream may come faster than it plays.
+        ((from_s - first_s).min(at.elapsed().as_secs_f64()) * 1e3) as u64
+    }
+
     /// Notes that a tiler's decoder has failed, and says whether another is worth trying.
     fn note_failure(&mut self, tiler: &Tiler, reason: &str) -> bool {
         let (verdict, address) = (tiler.closer().verdict(), tiler.address());
@@ -234,12 +247,10 @@ impl Route {
             let mut tiler = match next.take() {
                 Some(tiler) => tiler,
                 None => {
+                    let is_waiting = search.lost_at.is_some() && self.log.is_recorded();
+                    self.registry.set_route_waiting(&self.closer, is_waiting);
                     let found = self.find_tiler(&mut search).await;
-                    if self.is_untiled.swap(false, Ordering::Relaxed) {
-                        self.registry.set_route_untiled(&self.closer, false);
-                        let problem = found.as_ref().err().filter(|it| *it != ENDED_BY_CAMERA);
-                        self.registry.note_outcome(&self.admission.key.call, problem.cloned());
-                    }
+                    self.end_wait(found.as_ref().err().filter(|it| *it != ENDED_BY_CAMERA));
                     match found {
                         Ok(tiler) => tiler,
                         Err(reason) => return reason,
@@ -272,7 +283,7 @@ impl Route {
                     self.offer.misdated_take =
                         self.offer.misdated_take.max(link.tiler.misdated_take());
                     search.choices = self.choices(Fit::Any, Some(peer.clone()));
-                    (search.left, search.is_replaced) = (Some(peer), false);
+                    (search.left, search.is_replaced, search.resumed) = (Some(peer), false, None);
                     search.lost_at = Some(self.log.received());
                 }
                 (Parting::Erased | Parting::Moved, _) => {
@@ -334,8 +345,7 @@ impl Route {
     async fn find_tiler(&mut self, search: &mut Search) -> Result<Tiler, String> {
         self.registry.set_route_busy(&self.closer, true);
         let (began, mut sending_since) = (Instant::now(), None);
-        let mut stalled_at = began;
-        let waited_ms = self.offer.waited_ms;
+        let (mut stalled_at, mut seeking_since) = (began, began);
         loop {
             // No tiler has the stream that was deleted.
             self.registry.take_erasure(&self.closer);
@@ -356,6 +366,13 @@ impl Route {
             if self.is_stalled() && search.lost_at.is_some_and(|it| it != self.log.received()) {
                 search.lost_at = Some(self.log.received());
                 (stalled_at, sending_since) = (Instant::now(), None);
+                // None of it can go live any more, so it all becomes a backlog, which grows no further.
+                drop(self.log.lend_live());
+                self.end_wait(None);
+            }
+            // No tiler is tried in a stall.
+            if self.is_stalled() && search.lost_at.is_some() {
+                seeking_since = Instant::now();
             }
             // The old stream of a camera that has since connected anew must not take the call over.
             let is_sending = search.lost_at != Some(self.log.received());
@@ -382,15 +399,19 @@ impl Route {
                 sleep(LOOK_EVERY / 5).await;
                 continue;
             };
+            if self.offer.moved_ms.is_some() {
+                let awaited = sending_since.map_or(Duration::ZERO, |it| it.elapsed());
+                self.offer.waited_ms = search.skipped_ms(loan.start_s(), began, awaited);
+            }
             let Some((peer, fit)) = search.choices.pop_front() else {
                 drop(loan);
                 let may_return = search.lost_at.is_some() && self.may_move;
-                let is_overdue = began.elapsed() > TILER_WAIT;
+                let is_overdue = seeking_since.elapsed() > TILER_WAIT;
                 if !may_return || (is_overdue && (search.is_replaced || !self.is_spooling())) {
                     return Err(self.give_up(search));
                 }
                 if is_overdue {
-                    self.wait_on(began.elapsed(), waited_ms);
+                    self.wait_on();
                 }
                 sleep(RETRY_EVERY).await;
                 search.choices = self.choices(Fit::Any, None);
@@ -423,17 +444,22 @@ impl Route {
             && self.closer.silence() < SILENCE_TIMEOUT
     }
 
-    /// Notes that the stream has `waited` for a tiler for longer than usual, after `earlier_ms` in other searches.
-    fn wait_on(&mut self, waited: Duration, earlier_ms: u64) {
+    /// Notes that the stream has waited for a tiler for longer than usual.
+    fn wait_on(&self) {
         let call = &self.admission.key.call;
         if !self.is_untiled.swap(true, Ordering::Relaxed) {
             tracing::warn!(%call, "{UNTILED}");
             self.registry.set_route_untiled(&self.closer, true);
         }
         self.registry.note_outcome(call, Some(UNTILED.into()));
-        // Its next take is dated by this, and begins near the camera's present.
-        let sent_ms = waited.saturating_sub(self.closer.silence() + JUST_LIVE).as_millis() as u64;
-        self.offer.waited_ms = self.offer.moved_ms.map_or(0, |_| earlier_ms + sent_ms);
+    }
+
+    /// Notes that such a wait is over, with a `problem` or none.
+    fn end_wait(&self, problem: Option<&String>) {
+        if self.is_untiled.swap(false, Ordering::Relaxed) {
+            self.registry.set_route_untiled(&self.closer, false);
+            self.registry.note_outcome(&self.admission.key.call, problem.cloned());
+        }
     }
 
     /// Notes that no tiler takes the stream, and returns why.
@@ -512,7 +538,10 @@ impl Route {
                 return Parting::Erased;
             }
             self.registry.note_stream(&self.closer, &self.log);
-            self.hold.take_if(|_| verdict == Verdict::Accepted);
+            if verdict == Verdict::Accepted {
+                self.hold = None;
+                self.registry.set_route_waiting(&self.closer, false);
+            }
             let parting = match tiler {
                 _ if reason.as_deref() == Some(NO_ROOM) => Some(Parting::Passed(Declined::Refused)),
                 Tiler::Own(_, Some(_))

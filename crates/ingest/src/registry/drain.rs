@@ -75,8 +75,17 @@ impl Registry {
     /// Notes a camera's connection that a drain must wait for, wherever it is tiled.
     pub fn add_route(&self, call: CallName, closer: Closer, log: &Arc<StreamLog>) {
         let log = Arc::downgrade(log);
-        let (is_ended, is_erased, is_untiled) = Default::default();
-        let route = Routed { call, closer, log, is_busy: true, is_ended, is_erased, is_untiled };
+        let (is_ended, is_erased, is_untiled, is_waiting) = Default::default();
+        let route = Routed {
+            call,
+            closer,
+            log,
+            is_busy: true,
+            is_ended,
+            is_erased,
+            is_untiled,
+            is_waiting,
+        };
         self.state.lock().routes.push(route);
     }
 
@@ -93,6 +102,23 @@ impl Registry {
             .iter_mut()
             .filter(|it| it.closer == *route)
             .for_each(|it| it.is_untiled = is_untiled);
+    }
+
+    /// Notes whether one is recorded, and no tiler has accepted it since it lost its last.
+    pub fn set_route_waiting(&self, route: &Closer, is_waiting: bool) {
+        let routes = &mut self.state.lock().routes;
+        routes
+            .iter_mut()
+            .filter(|it| it.closer == *route)
+            .for_each(|it| it.is_waiting = is_waiting);
+    }
+
+    /// The call of each that is open, and whether its camera is sending while it waits like that.
+    pub fn fronted(&self) -> Vec<(CallName, bool)> {
+        let state = self.state.lock();
+        let open = state.routes.iter().filter(|it| !it.closer.is_closed());
+        let is_sending = |it: &Routed| it.closer.silence() < crate::pool::route::JUST_LIVE;
+        open.map(|it| (it.call.clone(), it.is_waiting && is_sending(it))).collect()
     }
 
     /// Cuts off those of a call, which may have no tiler at present that would.

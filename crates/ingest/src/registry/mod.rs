@@ -99,6 +99,8 @@ struct Routed {
     is_ended: bool,
     is_erased: bool,
     is_untiled: bool,
+    /// Whether it is recorded, and no tiler has accepted it since it lost its last.
+    is_waiting: bool,
 }
 
 /// The stream that a call's camera last sent to this ingest.

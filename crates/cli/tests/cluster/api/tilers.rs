@@ -178,6 +178,7 @@ fn a_camera_that_waits_for_a_tiler_is_reconnecting_and_then_gives_way_to_a_newer
         is_taken() && camera["state"] == "reconnecting" && is_recorded
     });
     // The older stream's next take is numbered later than its loss by as long as its decoder takes to open.
+    // That is given up after 15 s, and these 6 s follow the 10 s after which the API tells of the wait.
     assert!((0..60).all(|_| is_taken()));
     let mut newer = service.publish("site", "");
     while !newer.line().contains("Live through") {}
@@ -204,4 +205,78 @@ fn a_tiler_is_lent_no_stream_whose_camera_has_stalled_since_it_lost_the_last() {
     camera.0.stdin.take().unwrap().write_all(part(&clip, 50..80)[1]).unwrap();
     await_saving(&service, &["ingest0"]);
     has_numbered(&service, 80);
+}
+
+/// Has a camera lose its pool's only tiler, and stall until long after another has come. Returns the ingests, and
+/// the date at which it went on, once the new tiler has saved some of what it had held back.
+fn stall_without_a_tiler(service: &Service, key: &str) -> ([Ingest; 2], u64) {
+    let [front, first] = service.pool([0, 8]);
+    let clip = numbered(1500, false);
+    let mut camera = sending(&front.url("rtmp", key), &part(&clip, 0..30).concat());
+    counts(&first, "frames", 20);
+    drop(first);
+    film(&mut camera, &clip, 30..45);
+    std::thread::sleep(Duration::from_secs(8));
+    let next = service.ingest_with("next", "--cores 2");
+    eventually("it is known", || front.status()["peers_free_cores"].as_f64().unwrap() % 8.0 > 0.0);
+    std::thread::sleep(Duration::from_secs(30));
+    let (resumed_ms, mut picture) = (panorelay_node::clock::wall_time().ms(), 45);
+    eventually("it is live again", || {
+        assert!(camera.is_running(), "it is cut off");
+        film(&mut camera, &clip, picture..picture + 1);
+        picture += 1;
+        next.status()["calls"]["site"]["frames"].as_u64() > Some(20)
+    });
+    ([front, next], resumed_ms)
+}
+
+#[test]
+fn a_stall_without_a_tiler_does_not_count_as_a_wait_for_one() {
+    let service = Service::new();
+    let call = service.ask(0, "POST calls", json!({ "name": "site", "record": false }));
+    stall_without_a_tiler(&service, text(&call["stream_key"]));
+}
+
+#[test]
+fn what_was_held_back_without_a_tiler_is_dated_at_the_start_of_its_stall() {
+    let service = Service::new();
+    let (_ingests, resumed_ms) = stall_without_a_tiler(&service, &service.recorded_key("site"));
+    await_saving(&service, &["ingest0"]);
+    let recording = service.ask(0, "GET recordings", NONE)["recordings"][0].take();
+    let takes = recording["takes"].as_array().unwrap();
+    assert!(takes.len() > 1, "{recording}");
+    for take in takes {
+        let note = json!({ "text": "here", "take": take, "at_s": 0 });
+        let time_ms = service.ask(0, "POST calls/site/notes", note)["time_ms"].as_u64().unwrap();
+        assert!(
+            time_ms < resumed_ms - 8000,
+            "{take} is at {time_ms}, and the stall's end at {resumed_ms}"
+        );
+    }
+}
+
+#[test]
+fn a_camera_that_falls_silent_no_longer_waits_for_a_tiler() {
+    let service = Service::new();
+    let (front, mut is_taken) = untiled(&service, &service.recorded_key("site"));
+    let call = || front.status()["calls"]["site"].take();
+    eventually("it waits", || is_taken() && call()["state"] == "reconnecting");
+    eventually("it does not", || call()["state"] == "ended" && call()["problem"].is_null());
+}
+
+#[test]
+fn a_recording_is_not_deleted_while_its_front_records_without_a_tiler() {
+    let service = Service::new();
+    let (front, mut is_taken) = untiled(&service, &service.recorded_key("site"));
+    eventually("it waits", || {
+        is_taken() && front.status()["calls"]["site"]["state"] == "reconnecting"
+    });
+    let mut deletion = service.start("recording delete site", &service.token);
+    eventually("the deletion ends", || is_taken() && deletion.child.try_wait().unwrap().is_some());
+    assert!(!deletion.succeeds());
+    service.ask(0, "POST calls/site/close", NONE);
+    eventually("it is cut off", || !is_taken());
+    eventually("it is deleted", || {
+        service.start("recording delete site", &service.token).succeeds()
+    });
 }

@@ -110,6 +110,11 @@ impl Loan {
         &self.share
     }
 
+    /// The time in the stream at which it begins. That is `f64::MIN` for the stream's own beginning.
+    pub fn start_s(&self) -> f64 {
+        self.share.pictures_s.start
+    }
+
     /// About how many bytes it has.
     pub fn bytes(&self) -> usize {
         self.log.0.lock().state.bytes_of(&self.share.pictures_s)
