@@ -52,4 +52,18 @@ mod tests {
         });
         assert_eq!(totals, [3, 3, 9, 21, 45]);
     }
+
+    /// One that is put off says that no relay answers, and fails if it ends meanwhile and does not record.
+    #[test]
+    #[should_panic(expected = "is still put off")]
+    fn known_issue_an_idle_shard_puts_off_some_of_fifteen_cameras_for_over_a_second() {
+        let (mut intake, mut cameras) = (CameraIntake::default(), 0);
+        for now in (0..=10).map(|step| Time(0) + TimeDelta::ms(100 * step)) {
+            while intake.is_open(now, cameras) {
+                intake.count(now);
+                cameras += 1;
+            }
+        }
+        assert!(cameras >= 15, "camera {} is still put off", cameras + 1);
+    }
 }

@@ -162,6 +162,19 @@ mod tests {
         assert_eq!([1000, 12_500, 13_000].map(|it| awaits(&takes, it)), [true, false, false]);
     }
 
+    /// The date of lost input stays in the catalog, and a deleted take is soon listed no more.
+    #[test]
+    #[should_panic(expected = "the next recording waits")]
+    fn known_issue_lost_input_of_a_deleted_recording_holds_up_the_next() {
+        let mut listing = Listing::default();
+        let visit = Some(VisitTag { id: 2, ..VisitTag::default() });
+        listing.merge(&Manifest { rank: Some(70_000), visit, ..take(70_000, 1, 0..5) });
+        let mut visits = listing.visits(0, &|_| Terms::default());
+        assert!(!visits[0].awaits_spool());
+        expect_spooled(&mut visits, &Terms::default().spooled_at(10_000));
+        assert!(!visits[0].awaits_spool(), "the next recording waits");
+    }
+
     #[test]
     fn a_take_that_has_saved_nothing_is_continued_only_by_one_that_has_its_start() {
         let lost = Manifest { saved: Default::default(), ended: None, ..take(1, 0, 2..3) };
