@@ -260,3 +260,6 @@ New here? Read [ways into a tile](ways-into-a-tile.md), [the planner](planner.md
 - [Jumping over a backlog without a standstill](jumping-without-a-standstill.md)
 - [Pacing a rush](pacing-a-rush.md)
 - [Checks of the work on freezes and limits](checks-of-the-work-on-freezes.md)
+- [The last checks after 0.5](last-checks-after-0.5.md)
+- [How strict the tests are](strictness-of-the-tests.md)
+- [What bills and messages cannot know](what-bills-cannot-know.md)

@@ -744,7 +744,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [A moved catalog forgot lost frames](a-moved-catalog-forgot-lost-frames.md): admin-2
 - [A relay moves while others use the first catalog](a-relay-moves-while-others-use-the-first-catalog.md): admin-3
 - [A fetch of a take dropped a note in silence](a-fetch-of-a-take-dropped-a-note.md): admin-4
-- [An old backup taints the bills](an-old-backup-taints-the-bills.md): admin-6 (open)
+- [An old backup taints the bills](an-old-backup-taints-the-bills.md): admin-6
 - [A new note hid the loss of an old one](a-new-note-hid-a-loss-in-the-archive.md): admin-7
 - [A new key strands a saved take in the spool](a-new-key-strands-a-saved-take-in-the-spool.md): admin-8
 - [One call's revocations broke the API and the ingest for other calls](one-calls-revocations-broke-other-calls.md): bills-1
@@ -896,7 +896,7 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Two far Go live pages took the call from each other for ever](far-pages-take-the-call-from-each-other.md): whip-3
 - [A sender without media stayed for 30 s, and not 12](a-sender-without-media-stays-for-30-s.md): whip-5
 - [A cut of 3.4 s was named as a jump of the camera's clock by minutes](a-short-cut-is-named-as-a-jump-of-minutes.md): whip-7
-- [*Go live* shifts colours](go-live-shifts-colours.md): whip-8 (open)
+- [*Go live* shifted colours](go-live-shifts-colours.md): whip-8
 - [A crop at the left was ignored, and a 2:1 picture was refused](a-crop-at-the-left-is-ignored.md): whip-10
 - [A viewer of the camera's own stream had only the base until the next keyframe](a-dialog-leaves-only-the-base.md): whip-11
 - [GStreamer cannot connect by WHIP, and the call's `problem` names no cause](an-rsa-certificate-cannot-connect-by-whip.md): whip-12 (open)
@@ -958,3 +958,61 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [On a phone, *Messages* hid hands, knocks and the end from the guide](the-panel-hid-the-guides-signs.md): screens-29
 - [Frames that were never confirmed disordered an export](unconfirmed-frames-disordered-an-export.md): watch-4
 - [A visit's page had no stays, although viewers had watched](a-visits-page-had-no-stays.md)
+- [All parts of a backlog were dated at the loss of its tiler](a-backlogs-parts-had-one-date.md): lens-1
+- [A call that started again was dated late](a-call-that-started-again-was-dated-late.md): census-5
+- [A camera that had moved was blamed as lost](a-camera-that-had-moved-was-blamed-as-lost.md): gate-7
+- [A camera that waited for a tiler was called `ended`](a-camera-without-a-tiler-was-called-ended.md): lens-3
+- [A closed call was recorded while the catalog was out of reach](a-closed-call-was-recorded-during-an-outage.md): crack-3
+- [A backlog was lost in a tiler's spool, although its front had it](a-damaged-spool-lost-a-backlog-that-its-front-had.md)
+- [A dead connection kept waiting for a tiler that was back](a-dead-connection-kept-waiting-for-a-tiler.md): tear-4
+- [The backlog of a dead decoder was not recorded while its call lasted](a-dead-decoders-backlog-waits-for-the-calls-end.md): lens-7
+- [A deleted recording's lost input keeps the next one from being whole](a-deleted-recordings-loss-holds-up-the-next.md): again-1 (open)
+- [A deletion erased the next minute of a stream that waited for a tiler](a-deletion-erases-the-next-minute-without-a-tiler.md): lens-8
+- [A recording was `whole` although a drain had left some of it](a-drains-loss-left-the-recording-whole.md)
+- [A finished recording waited for archived events](a-finished-recording-waited-for-archived-events.md)
+- [A front without a tiler went on recording an ended call](a-front-without-a-tiler-recorded-an-ended-call.md): lens-5
+- [A guide's note went to the next visit](a-guides-note-went-to-the-next-visit.md): gate-5
+- [A move of the catalog lost usage](a-move-of-the-catalog-lost-usage.md): census-3
+- [A note in flight was counted twice](a-note-in-flight-was-counted-twice.md)
+- [The API did not count pictures that were lost at a front](a-pool-did-not-count-a-fronts-lost-pictures.md)
+- [Sharing and downloading called a recording missing that was only in doubt](a-recording-in-doubt-was-called-missing.md)
+- [A relay left out another cluster's notes](a-relay-left-out-another-clusters-notes.md)
+- [A replay at speed 2 is silent on a slow page](a-replay-at-speed-2-is-silent-on-a-slow-page.md) (open)
+- [The last viewer that a limit allows was told that the call is full](a-request-took-two-places.md)
+- [A restarted camera hid a visit's notes](a-restarted-camera-hid-a-visits-notes.md): gate-2
+- [A returning camera dropped frames that it had filmed after a deletion](a-returning-camera-dropped-later-frames.md)
+- [A tiler that returned during a stall had the camera cut off](a-returning-tiler-cut-off-a-stalled-camera.md): lens-2
+- [A running visit was called unrecorded](a-running-visit-was-called-unrecorded.md)
+- [A second frame of one call erased a draft](a-second-frame-erased-a-draft.md): gate-4
+- [A short take returned at each new home](a-short-take-returned-at-each-new-home.md): census-4
+- [A silent camera holds the drain of an ingest that has never reached the cluster](a-silent-camera-holds-an-unchecked-drain.md): again-3 (open)
+- [A slow relay's ticket is refused in quick succession](a-slow-relays-ticket-is-refused-in-quick-succession.md) (open)
+- [A relay that had missed an opening had the start of a visit erased](a-stale-relay-erased-the-start-of-a-visit.md)
+- [A stall without a tiler misdated what the camera held back](a-stall-without-a-tiler-misdated-frames.md): tear-3
+- [A steady lag hid every freeze](a-steady-lag-hid-every-freeze.md)
+- [A clean stop of `publish` dropped the pictures of a pipe that waited for their sound](a-stop-drops-pictures-that-wait-for-sound.md): lens-4
+- [A live take without frames held up the saving of earlier ones](a-take-without-frames-held-up-earlier-ones.md)
+- [A tiler's death in a stall misdates what the camera held back](a-tilers-death-in-a-stall-misdates-frames.md): lens-9 (open)
+- [A viewer who had gone back passed for live](a-viewer-who-had-gone-back-passed-for-live.md)
+- [A viewer who was told first was on no page](a-viewer-who-was-told-first-was-on-no-page.md): gate-6
+- [A stream that had waited for a tiler put out a newer camera](a-waiting-stream-put-out-a-newer-camera.md): lens-6
+- [A lock from beyond a partition put out everyone who was in the call](a-witness-locked-everyone-out.md)
+- [After a restart of the relays, whoever had just written could not write for a minute](a-writer-was-silenced-after-a-restart.md): census-1
+- [An import expired by a camera's clock that was behind](an-import-expired-by-a-slow-cameras-clock.md)
+- [An older take hid the loss of one in the archive](an-older-take-hid-a-loss-in-the-archive.md)
+- [An unchecked stream was saved past its call's end](an-unchecked-stream-was-saved-past-its-calls-end.md): tear-1
+- [An upgrade with a move of the catalog lost `note.deleted`](an-upgrade-with-a-move-lost-a-notes-deletion.md): census-6
+- [Events were lost in silence with two disks and the catalog](events-went-in-silence-with-two-disks.md) (open)
+- [Frames were confirmed during a deletion, and then erased](frames-were-confirmed-during-a-deletion.md)
+- [*Go back* showed a viewer the seconds for which it had been removed](go-back-showed-a-short-removal.md)
+- [Newcomers were sent a deleted note](newcomers-were-sent-a-deleted-note.md)
+- [News of a note was dropped on one relay's word](news-of-a-note-was-dropped-on-one-relays-word.md)
+- [One relay confirmed a message](one-relay-confirmed-a-message.md)
+- [Relays that joined unseen saved takes that no read listed](relays-that-joined-unseen-saved-unlisted-takes.md): K25
+- [Relays that had been given up returned to the member list at a restart](removed-relays-returned-at-a-restart.md): census-2
+- [*Search* missed a word after an apostrophe](search-missed-a-word-after-an-apostrophe.md): gate-3
+- [`serve` did not start just after a command on its catalog](serve-did-not-start-after-a-catalog-command.md)
+- [The API listed the last run's messages](the-api-listed-the-last-runs-messages.md): gate-1
+- [The slower of two relays took expired tokens](the-slower-of-two-clocks-took-expired-tokens.md)
+- [Two catalogs in use gave short reads](two-catalogs-gave-short-reads.md)
+- [Cameras that wait for their round are told that no relay answers](waiting-cameras-are-told-that-no-relay-answers.md): again-2 (open)
