@@ -20,9 +20,9 @@ lens-9 is open, since it needs a change of a message. lens-4, 7 and 8, gate-2 an
 |---|---|---|
 | Recordings and input (tear) | Three, all mended | New disks under old numbers did not wait, which is mended |
 | Notes, bills and access (crack) | Three, all mended. One recorded closed calls | Hidden frames share a draft, which is open |
-| Those mends, and the pace of cameras (again) | Two, both open: [lost input holds up the next recording](bugs/a-deleted-recordings-loss-holds-up-the-next.md), and [waiting cameras complain](bugs/waiting-cameras-are-told-that-no-relay-answers.md) | [A drain that does not end](bugs/a-silent-camera-holds-an-unchecked-drain.md), which is old and open |
+| Those mends, and the pace of cameras (again) | Three, all open: [a gap is misdated](bugs/a-gap-after-a-tilers-loss-misdates-frames.md), [lost input holds up the next recording](bugs/a-deleted-recordings-loss-holds-up-the-next.md), and [waiting cameras complain](bugs/waiting-cameras-are-told-that-no-relay-answers.md) | [A drain that does not end](bugs/a-silent-camera-holds-an-unchecked-drain.md), which is old and open |
 
-The mends of crack-1 and crack-4, and the voiding of a seal at a reboot, have had no independent test.
+The mends of crack-1 and crack-4, the voiding of a seal at a reboot, and floods of cameras with viewers have had no independent test.
 Many new tests of ingests and new disks were never run without their fixes. Those of events, notes and access mostly were.
 
 An independent reading of the changed tests found eight that had lost a case. Five have it back, in a new test or an expected failure. Two still allow more than before: `fetches` after a change of level, and a snapshot's date after a stall.

@@ -1016,3 +1016,4 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [The slower of two relays took expired tokens](the-slower-of-two-clocks-took-expired-tokens.md)
 - [Two catalogs in use gave short reads](two-catalogs-gave-short-reads.md)
 - [Cameras that wait for their round are told that no relay answers](waiting-cameras-are-told-that-no-relay-answers.md): again-2 (open)
+- [A gap after a tiler's loss misdates what follows](a-gap-after-a-tilers-loss-misdates-frames.md): again-4 (open)

@@ -10,18 +10,10 @@ import threading
 import time
 
 from harness.common import CONTROL, need, wait
-from harness.pool import Lab, api, main, pool
+from harness.pool import Lab, api, main, new_key, pool
 from harness.rtmp import Camera
 
 SECONDS = 45
-
-
-def new_key(lab: Lab) -> str | None:
-    """Makes the call. None while the API is not ready."""
-    try:
-        return api(lab, "POST", "/calls", {"title": "c", "name": "c", "record": True})["stream_key"]
-    except OSError:
-        return None
 
 
 def recorded_s(lab: Lab) -> float:

@@ -361,3 +361,11 @@ def api(lab, method, path, body=None):
         .read()
         or "{}"
     )
+
+
+def new_key(lab: Lab) -> str | None:
+    """Makes the call. None while the API is not ready."""
+    try:
+        return api(lab, "POST", "/calls", {"title": "c", "name": "c", "record": True})["stream_key"]
+    except OSError:
+        return None
