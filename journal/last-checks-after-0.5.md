@@ -29,6 +29,38 @@ An independent reading of the changed tests found eight that had lost a case. Fi
 Nothing in the suites compares the colours of *Go live* any more. The browsers' `pool.ts` was changed after that reading: it had compared `whole` from before a drain with that after it, and now demands `whole` after it.
 The reading also found two changes to the independent checker eased. It skips too much of an open call, and does not read back what `bench` saved before an upgrade.
 
+## The last check
+
+Someone who wrote none of the fixes ran it on 273b3020, after which only tests and documents changed. The checks of stored data and of the upgrade pass.
+
+**Of 377 scripts of earlier finds, 355 passed at once.**
+
+| Result | Scripts |
+|---|---|
+| A known bug shows | leads-9, whip-12 and known-42. live-11 shows what is promised for two zones |
+| It shows by design | takes-9, [whose take is not really old](bugs/an-import-expired-by-a-slow-cameras-clock.md) |
+| It shows, although its entry calls it fixed | viewer-1: a replay on a link that barely has its base played 1.1 to 3.2 s in 45, in three runs of three, and as little on a322ce73. No run had idle cores |
+| It showed once, and then passed | known-47, in one run of 16, and in none of 15 on e061883f. A regression is not ruled out |
+| No result, and then freezes | live-13, in two runs of two, and in one of two on e061883f. It needs idle cores |
+| Passed at a later try | site-1 and whip-2 once they had their tools, and leads-8, whose camera had moved |
+| Only a changed copy passes | feed-5 and site-6, which cannot set up their cases |
+| No result | api-3 and 11, known-14 and 54, operator-2, 19 and 20, and saved-16, as on a322ce73. operator-12 lacked an old release |
+
+**Ten runs of a whole cluster lost no confirmed data.** They ran five at a time, at a load of 20 to 125, so all are void for timing. The check was meant to have quiet cores.
+
+| Profile | Seed | Breaches, apart from timing |
+|---|---|---|
+| `disaster` | 77103 | None |
+| `overlap` | 77108 | None, but the checker missed two of 136 doctored records |
+| `regions` | 77101 | None |
+| `calm` | 77106 | [A join before the last run's end](bugs/a-join-came-before-the-last-runs-end.md) |
+| `upgrade` | 77102 | The same. An import that spanned the upgrade joined two recordings, probably by 0.5's own bug, and 0.5 took two revoked tokens. A visit's minutes and its bill differed by 3 s |
+| `operator` | 77109 | [A closed call could not be opened](bugs/a-closed-call-could-not-be-opened.md) |
+| `power` | 77104 | [A note had no event](bugs/a-note-had-no-event-after-power-cuts.md). Three more were the checker's fault |
+| `single` | 77107 | A relay refused a viewer who had been let back in, 20 ms after its partition had ended |
+| `procedures` | 77105 | A download got 503 since its relay had been retired, as the guide says |
+| `known` | 77110 | Four that come from the checker leaving out `usage.added`. A camera's rate rose by 31% in a storm |
+
 ## Fresh trials
 
 These are 500 of each family, on e061883f.

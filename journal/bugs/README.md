@@ -1017,3 +1017,6 @@ What is still open is in the [known issues](../../docs/known-issues.md).
 - [Two catalogs in use gave short reads](two-catalogs-gave-short-reads.md)
 - [Cameras that wait for their round are told that no relay answers](waiting-cameras-are-told-that-no-relay-answers.md): again-2 (open)
 - [A gap after a tiler's loss misdates what follows](a-gap-after-a-tilers-loss-misdates-frames.md): again-4 (open)
+- [A closed call could not be opened again](a-closed-call-could-not-be-opened.md) (open)
+- [A new run's viewer was told of before the last run's end](a-join-came-before-the-last-runs-end.md) (open)
+- [A note had no event after two power cuts](a-note-had-no-event-after-power-cuts.md) (open)

@@ -14,3 +14,5 @@ A first attempt only removed the least rate, and excused relays while the clock 
 What it costs: a replay leaves a dead relay 150 to 200 ms later than before, or about 700 ms later on a thin link. It is sent 400 ms ahead, and loses no frame by waiting.
 
 **Tests.** `on a link that is thinner than the base it plays in fits, and skips nothing`.
+
+On busy cores its script [still shows it](../last-checks-after-0.5.md#the-last-check).
